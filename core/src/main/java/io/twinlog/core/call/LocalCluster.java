@@ -1,0 +1,31 @@
+package io.twinlog.core.call;
+
+import io.twinlog.core.link.Link;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/** What this broker's metadata says about its own cluster. It may be out of date. */
+public interface LocalCluster {
+    String clusterId();
+
+    int brokerId();
+
+    /** The brokers that are not fenced. Only they lead partitions. */
+    Set<Integer> liveBrokers();
+
+    Set<Integer> registeredBrokers();
+
+    /** Whether this broker believes that it is the driver. For a while two may. */
+    boolean isDriver();
+
+    List<Link> links();
+
+    <T> Optional<T> attachment(String link, String key, Class<T> type);
+
+    /** The topics that the link covers here, without shadows. */
+    List<Topic> topics(String link);
+
+    record Topic(String name, UUID id, int partitions) {}
+}

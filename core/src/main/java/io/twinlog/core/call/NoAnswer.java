@@ -1,0 +1,10 @@
+package io.twinlog.core.call;
+
+/** A call whose outcome is unknown, or that may work later. */
+public final class NoAnswer extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public NoAnswer(String message) {
+        super(message);
+    }
+}

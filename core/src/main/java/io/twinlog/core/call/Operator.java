@@ -1,0 +1,87 @@
+package io.twinlog.core.call;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.LinkStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of the command line, to any broker of the cluster acted on. A null link name means the only link. The
+ * JSON that commands print is these answers in snake case.
+ */
+public interface Operator {
+    /**
+     * To the cluster that will write.
+     *
+     * @param standbyBootstrap where this cluster reaches the standby
+     * @param writerBootstrap where the standby reaches this cluster
+     * @param standbyWitness where the standby reaches the witness
+     */
+    record CreateLink(
+            String name,
+            List<String> standbyBootstrap,
+            List<String> writerBootstrap,
+            String witness,
+            String standbyWitness,
+            NameFilter topics,
+            NameFilter groups,
+            NameFilter principals,
+            List<String> followingListeners,
+            boolean dryRun)
+            implements Call<LinkInfo> {}
+
+    record LinkInfo(Link link, List<LocalCluster.Topic> topics) {}
+
+    record ListLinks() implements Call<Store.Links> {}
+
+    record DescribeLink(@Nullable String link) implements Call<LinkInfo> {}
+
+    /** Each null leaves a setting as it is. Addresses change on this cluster, the rest on both. */
+    record AlterLink(
+            @Nullable String link,
+            @Nullable NameFilter topics,
+            @Nullable NameFilter groups,
+            @Nullable NameFilter principals,
+            @Nullable List<String> followingListeners,
+            @Nullable List<String> peerBootstrap,
+            @Nullable String witness,
+            @Nullable String peerWitness,
+            @Nullable Long throttleBytesPerSecond,
+            @Nullable Boolean paused)
+            implements Call<LinkInfo> {}
+
+    record DeleteLink(@Nullable String link, boolean vouchPeerDead) implements Call<Done> {}
+
+    /** To the standby: drops its copy of a topic that the writer deleted, and copies the new one if there is one. */
+    record AcceptDeletion(@Nullable String link, String topic) implements Call<Done> {}
+
+    /** Starts a flip, or joins the one under way. */
+    record StartFlip(@Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead)
+            implements Call<Progress> {}
+
+    /** Waits briefly for news of a flip. It is refused if the flip was given up. */
+    record FollowFlip(String link, FlipReport.Kind kind, int generation) implements Call<Progress> {}
+
+    /**
+     * @param generation the generation that the flip leads to
+     * @param report null until it is done
+     */
+    record Progress(
+            String link,
+            int generation,
+            String activity,
+            @Nullable FlipReport report) {}
+
+    record ContinueAlone(@Nullable String link) implements Call<LinkInfo> {}
+
+    /** Answers both {@code status} and {@code check}. */
+    record Status(@Nullable String link) implements Call<LinkStatus> {}
+
+    /** @param link null for every link */
+    record ReadHistory(@Nullable String link) implements Call<Events> {}
+
+    record Events(List<Event> events) {}
+}

@@ -1,0 +1,40 @@
+package io.twinlog.core.call;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.store.Packet;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a call on the wire: a body, or else an error that is a refusal or may pass. */
+public record Reply(byte @Nullable [] body, @Nullable String error, boolean refused) {
+    private static final ClassValue<Class<?>> ANSWER_TYPES = new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> call) {
+            for (Type type : call.getGenericInterfaces()) {
+                if (type instanceof ParameterizedType generic && generic.getRawType() == Call.class) {
+                    return (Class<?>) generic.getActualTypeArguments()[0];
+                }
+            }
+            throw new IllegalArgumentException(call + " must implement Call directly");
+        }
+    };
+
+    public static Reply of(Object answer) {
+        return new Reply(Packet.write(answer), null, false);
+    }
+
+    public static Reply failed(Throwable failure) {
+        return new Reply(null, Futures.message(failure), Futures.cause(failure) instanceof Refusal);
+    }
+
+    /** The answer, or the failure thrown. */
+    @SuppressWarnings("unchecked")
+    public <R> R open(Call<R> call) {
+        if (body == null) {
+            throw refused ? new Refusal(String.valueOf(error)) : new NoAnswer(String.valueOf(error));
+        }
+        return (R) Packet.read(body, ANSWER_TYPES.get(call.getClass()));
+    }
+}

@@ -1,0 +1,120 @@
+package io.twinlog.core.call;
+
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.report.SyncHealth;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of a link's life, which the driver asks for. Each may be repeated. One that names a {@link LinkVersion}
+ * runs only once the broker has applied that version, and fails if the link has moved on. A step that cannot finish
+ * within a few seconds fails with {@link NoAnswer} or names what is pending, and the driver asks again.
+ */
+public interface Steps {
+    /** To a driver: could this cluster take this side of the link? Changes nothing. */
+    record InspectForLink(LinkSpec spec, @Nullable Inspection writer) implements Call<Inspection> {}
+
+    /**
+     * What the other side must know to make a link. The writer is inspected first; the standby is then given its
+     * inspection, and refuses what does not fit.
+     *
+     * @param highestBand the band of the highest leader epoch among the covered topics
+     * @param details for the other side's {@link InspectForLink} and {@link PrepareLink}
+     */
+    record Inspection(
+            String clusterId, int highestBand, List<LocalCluster.Topic> topics, Map<String, String> details) {}
+
+    /** To a driver, before the link is first stored: the feature level, internal topics and producer ID ranges. */
+    record PrepareLink(LinkSpec spec, boolean writer, Inspection peer) implements Call<Done> {}
+
+    /** To each broker in DRAINING: returns when it coordinates no open transaction of the link, or after the grace. */
+    record DrainTransactions(LinkVersion link, long graceMs) implements Call<Done> {}
+
+    /** To each broker in FENCED: no client write to the link is being appended, and none will be. */
+    record ConfirmFence(LinkVersion link) implements Call<Done> {}
+
+    /** To each broker in FENCED: each offset commit that may be acknowledged is in the log. */
+    record FlushCommits(LinkVersion link) implements Call<Done> {}
+
+    /** To the writer's driver, after the fence: finishes decided commits, and notes the end of every log. */
+    record TakeFinalPoint(LinkVersion link) implements Call<Positions> {}
+
+    /** To the standby's driver: returns once all is replicated up to the point, and it is stored as usable. */
+    record AdoptFinalPoint(LinkVersion link, Positions point) implements Call<Done> {}
+
+    /** To the standby's driver: returns once a usable point of this generation is stored. */
+    record AwaitUsablePoint(LinkVersion link) implements Call<Done> {}
+
+    /**
+     * To the standby's driver: it has exactly the writer's topics and partitions. What the writer never got is
+     * quarantined and removed.
+     */
+    record ReconcileTopics(LinkVersion link, boolean dryRun) implements Call<Reconciled> {}
+
+    /** To each broker in REJOINING: each partition that it leads is a prefix of the writer's, on its whole ISR. */
+    record ReconcilePartitions(LinkVersion link, boolean dryRun) implements Call<Reconciled> {}
+
+    /**
+     * @param done the partitions that are reconciled
+     * @param suffixes what they dropped; {@code History} holds the same, also across a leader change
+     */
+    record Reconciled(Set<PartitionId> done, List<Suffix> suffixes) {}
+
+    /** To each broker in REJOINING: its coordinators' groups have been replaced by the writer's. */
+    record ReconcileGroups(LinkVersion link) implements Call<Coordinated> {}
+
+    /** To each broker in REJOINING: its coordinators have ended the link's old transactions. */
+    record RetireTransactions(LinkVersion link) implements Call<Coordinated> {}
+
+    /**
+     * To each broker in PROMOTING, and later for the pending partitions: cuts those that it leads.
+     *
+     * @param only the partitions to cut; null for all
+     */
+    record CutPartitions(LinkVersion link, @Nullable Set<PartitionId> only, boolean dryRun) implements Call<Cut> {}
+
+    /**
+     * @param positions the cuts that are durable; a partition that no broker lists is pending
+     * @param suffixes what had arrived but is not kept
+     */
+    record Cut(Positions positions, List<AbortedTransaction> aborted, List<Suffix> suffixes) {}
+
+    /** To each broker after the cuts: its coordinators' groups are final and clamped. */
+    record SettleGroups(LinkVersion link, Cuts cuts) implements Call<Coordinated> {}
+
+    /** To each broker after the cuts: its coordinators know the old writer's transactional IDs. */
+    record SettleTransactions(LinkVersion link) implements Call<Coordinated> {}
+
+    /**
+     * @param done the partitions of the coordinator's topic for which the step is complete
+     * @param total how many partitions that topic has
+     * @param names the groups that had read lost records, or the transactional IDs that were ended
+     */
+    record Coordinated(Set<Integer> done, int total, List<String> names) {}
+
+    /** To the driver: the protocol's part of a status. */
+    record DescribeProtocol(String link) implements Call<ProtocolView> {}
+
+    /**
+     * @param peer the other cluster's state; null if it does not answer
+     * @param activity what the driver is doing or waiting for; null if nothing
+     */
+    record ProtocolView(
+            Link link,
+            boolean promotable,
+            @Nullable LinkState peer,
+            List<SyncHealth> syncs,
+            List<Problem> problems,
+            @Nullable String activity) {}
+}

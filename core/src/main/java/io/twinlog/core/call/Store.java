@@ -1,0 +1,39 @@
+package io.twinlog.core.call;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that the active controller serves. */
+public interface Store {
+    /** Linearizable: a deposed controller does not answer. */
+    record ReadLinks() implements Call<Links> {}
+
+    record Links(List<Link> links) {}
+
+    /**
+     * Changes a link and its attachments in one step, if it still has the expected version.
+     *
+     * @param expected the link's ID must match too; version 0 if there must be no link of that name
+     * @param next the link with a higher version; or the same link, to change attachments only; or null, to delete it
+     *     with its attachments
+     * @param attachments JSON by name, of any size; an empty string removes one
+     */
+    record CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments)
+            implements Call<Committed> {}
+
+    /** @param current the link as it now is, whether or not the change was applied */
+    record Committed(boolean applied, @Nullable Link current) {}
+
+    /** Lifts each leader epoch of the link that is below its local band into it. Repeating it changes nothing. */
+    record RaiseEpochs(LinkVersion link) implements Call<Done> {}
+
+    /** Raises leader epochs by one, so that readers notice a truncation. Skips a partition whose epoch has moved on. */
+    record BumpEpochs(List<Bump> partitions) implements Call<Done> {}
+
+    /** @param partition with the local topic ID, also for a shadow */
+    record Bump(PartitionId partition, int fromLeaderEpoch) {}
+}

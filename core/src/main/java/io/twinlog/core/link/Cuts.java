@@ -1,0 +1,15 @@
+package io.twinlog.core.link;
+
+import java.util.Set;
+
+/**
+ * Where the previous generation ends on the cluster that was promoted. Stored with the link, when it opens.
+ *
+ * @param generation the generation that begins here
+ * @param lossy whether records may have been lost: true after a failover
+ * @param pending partitions that could not be cut yet, and stay closed
+ */
+public record Cuts(int generation, boolean lossy, Positions positions, Set<PartitionId> pending) {
+    /** The name of the attachment. */
+    public static final String KEY = "cuts";
+}

@@ -1,0 +1,36 @@
+package io.twinlog.core.link;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What the operator chose for a link, as one cluster holds it. It holds no secret.
+ *
+ * @param id the same on both clusters, and new each time that a link of this name is created
+ * @param peerBootstrap where this cluster reaches the other one
+ * @param witness the URL at which this cluster reaches the witness
+ * @param followingListeners this cluster's listeners whose clients follow the link
+ * @param principals whose ACLs, quotas and SCRAM credentials cross over
+ * @param throttleBytesPerSecond the limit of catching up, for each broker; 0 for none
+ */
+public record LinkSpec(
+        String name,
+        UUID id,
+        String peerClusterId,
+        List<String> peerBootstrap,
+        String witness,
+        NameFilter topics,
+        NameFilter groups,
+        NameFilter principals,
+        List<String> followingListeners,
+        long throttleBytesPerSecond,
+        boolean paused) {
+
+    public boolean coversTopic(String topic) {
+        return !Internal.isInternal(topic) && topics.matches(topic);
+    }
+
+    public boolean coversGroup(String group) {
+        return groups.matches(group);
+    }
+}

@@ -1,0 +1,48 @@
+package io.twinlog.core.link;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.twinlog.core.Refusal;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Selects the names that match one include pattern and no exclude pattern, in full. Patterns are RE2. */
+public record NameFilter(List<String> include, List<String> exclude) {
+    public static final NameFilter ALL = new NameFilter(List.of(".*"), List.of());
+    public static final NameFilter NONE = new NameFilter(List.of(), List.of());
+    private static final int MAX_COMPILED = 10_000;
+    private static final Map<String, Pattern> COMPILED = new ConcurrentHashMap<>();
+
+    public NameFilter {
+        include = List.copyOf(include);
+        exclude = List.copyOf(exclude);
+        include.forEach(NameFilter::compile);
+        exclude.forEach(NameFilter::compile);
+    }
+
+    public boolean matches(String name) {
+        return any(include, name) && !any(exclude, name);
+    }
+
+    private static boolean any(List<String> patterns, String name) {
+        for (String pattern : patterns) {
+            if (pattern.equals(".*") || compile(pattern).matches(name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Pattern compile(String pattern) {
+        if (COMPILED.size() > MAX_COMPILED) {
+            COMPILED.clear();
+        }
+        try {
+            return COMPILED.computeIfAbsent(pattern, Pattern::compile);
+        } catch (PatternSyntaxException e) {
+            throw new Refusal("The pattern '" + pattern + "' is not a regular expression (" + e.getDescription()
+                    + "); write 'orders.*' for every name that starts with 'orders'.");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.twinlog.core.report;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The outcome of a flip.
+ *
+ * @param partitions the cut of each partition, after a switchover or a failover
+ * @param suffixes what was dropped and quarantined
+ * @param pending the partitions that stay closed, as topic-index
+ * @param rewoundGroups the groups that had read records beyond the cut
+ * @param phaseMs how long each phase took, in order
+ */
+public record FlipReport(
+        String link,
+        Kind kind,
+        int generation,
+        boolean dryRun,
+        String orderedBy,
+        boolean vouched,
+        List<PartitionCut> partitions,
+        List<Suffix> suffixes,
+        List<AbortedTransaction> abortedTransactions,
+        List<String> pending,
+        List<String> rewoundGroups,
+        Map<String, Long> phaseMs) {
+
+    public enum Kind {
+        SWITCHOVER,
+        FAILOVER,
+        REJOIN
+    }
+
+    /** @param cutOffset the first offset not kept */
+    public record PartitionCut(String topic, int partition, long cutOffset) {}
+}

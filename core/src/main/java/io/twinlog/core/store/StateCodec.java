@@ -1,0 +1,98 @@
+package io.twinlog.core.store;
+
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Lays links and their attachments out as the settings of a broker that does not exist.
+ *
+ * <p>A value is JSON, split into pieces that fit a metadata record: {@code v1/LINK/NAME#0}, {@code #1} and so on. The
+ * link itself has the empty name.
+ */
+public final class StateCodec {
+    /** The broker ID whose settings hold the state. */
+    public static final String RESOURCE = "2147483647";
+
+    private static final String VERSION = "v1/";
+    private static final String LINK_SUFFIX = "/#0";
+
+    /** A record's string holds 32,767 bytes, and a character takes up to three. */
+    private static final int PIECE_CHARS = 10_000;
+
+    private StateCodec() {}
+
+    public static List<Link> links(Map<String, String> settings) {
+        List<Link> links = new ArrayList<>();
+        for (String key : settings.keySet()) {
+            if (key.matches("v\\d+/.*") && !key.startsWith(VERSION)) {
+                throw new Malformed(Link.class, "the key " + key + " has a later format version");
+            }
+            if (key.startsWith(VERSION) && key.endsWith(LINK_SUFFIX)) {
+                link(settings, key.substring(VERSION.length(), key.length() - LINK_SUFFIX.length()))
+                        .ifPresent(links::add);
+            }
+        }
+        links.sort(Comparator.comparing(Link::name));
+        return links;
+    }
+
+    public static Optional<Link> link(Map<String, String> settings, String name) {
+        return attachment(settings, name, "").map(json -> Json.read(json, Link.class));
+    }
+
+    public static Optional<String> attachment(Map<String, String> settings, String link, String name) {
+        StringBuilder json = new StringBuilder();
+        String piece;
+        for (int i = 0; (piece = settings.get(key(link, name, i))) != null; i++) {
+            json.append(piece);
+        }
+        return json.isEmpty() ? Optional.empty() : Optional.of(json.toString());
+    }
+
+    public static Set<String> attachmentNames(Map<String, String> settings, String link) {
+        String prefix = VERSION + link + "/";
+        return settings.keySet().stream()
+                .filter(key -> key.startsWith(prefix) && key.endsWith("#0") && !key.endsWith(LINK_SUFFIX))
+                .map(key -> key.substring(prefix.length(), key.length() - 2))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The settings that a commit changes. An empty value removes a setting. */
+    public static Map<String, String> changes(Map<String, String> settings, Store.CommitLink commit) {
+        String link = commit.expected().name();
+        Link next = commit.next();
+        Map<String, String> values = new TreeMap<>(commit.attachments());
+        values.put("", next == null ? "" : Json.write(next));
+        if (next == null) {
+            attachmentNames(settings, link).forEach(name -> values.put(name, ""));
+        }
+        Map<String, String> changes = new TreeMap<>();
+        values.forEach((name, json) -> {
+            int piece = 0;
+            for (int start = 0; start < json.length(); piece++) {
+                int end = Math.min(json.length(), start + PIECE_CHARS);
+                end -= Character.isHighSurrogate(json.charAt(end - 1)) && end < json.length() ? 1 : 0;
+                changes.put(key(link, name, piece), json.substring(start, end));
+                start = end;
+            }
+            for (; settings.containsKey(key(link, name, piece)); piece++) {
+                changes.put(key(link, name, piece), "");
+            }
+        });
+        changes.entrySet().removeIf(change -> change.getValue().equals(settings.get(change.getKey())));
+        return changes;
+    }
+
+    private static String key(String link, String name, int piece) {
+        return VERSION + link + "/" + name + "#" + piece;
+    }
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.twinlog</groupId>
+    <artifactId>twinlog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>twinlog-witness</artifactId>
+  <description>The witness and its client.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
