@@ -58,6 +58,11 @@ public final class StateCodec {
         return json.isEmpty() ? Optional.empty() : Optional.of(json.toString());
     }
 
+    /** @param path the link's name, a slash and the attachment's name */
+    public static boolean hasAttachment(Map<String, String> settings, String path) {
+        return settings.containsKey(VERSION + path + "#0");
+    }
+
     public static Set<String> attachmentNames(Map<String, String> settings, String link) {
         String prefix = VERSION + link + "/";
         return settings.keySet().stream()

@@ -1,0 +1,37 @@
+package io.twinlog.agent;
+
+import io.twinlog.agent.hook.Weaver;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import java.lang.instrument.Instrumentation;
+import org.jspecify.annotations.Nullable;
+
+/** The entry point: {@code -javaagent:twinlog-agent.jar[=SETTINGS_FILE]}. */
+public final class Agent {
+    private static volatile NodeSettings settings = NodeSettings.of(null);
+
+    private Agent() {}
+
+    public static void premain(@Nullable String settingsFile, Instrumentation instrumentation) {
+        try {
+            settings = NodeSettings.of(settingsFile);
+            Weaver.install(instrumentation);
+        } catch (RuntimeException | LinkageError e) {
+            throw halt(e);
+        }
+    }
+
+    public static NodeSettings settings() {
+        return settings;
+    }
+
+    /** Stops the node, since one that runs without its fence could be a second writer. It never returns. */
+    public static Error halt(Throwable cause) {
+        System.err.println("Twinlog stops this node: " + Futures.message(cause));
+        if (!(cause instanceof Refusal)) {
+            cause.printStackTrace();
+        }
+        Runtime.getRuntime().halt(1);
+        return new AssertionError(cause);
+    }
+}

@@ -1,0 +1,203 @@
+package io.twinlog.agent.broker;
+
+import io.twinlog.agent.call.CallServer;
+import io.twinlog.agent.call.Threads;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import kafka.server.BrokerServer;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Twinlog inside one broker: what its components share. */
+public final class Broker implements LocalCluster {
+    private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
+    private static final long APPLY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final BrokerServer server;
+    private final Threads threads = new Threads();
+    private final CallServer calls;
+    private final Requests requests;
+    private final BrokerNetwork network;
+    private final Health health;
+    private final Map<Class<?>, Object> services = new ConcurrentHashMap<>();
+    private final Object applying = new Object();
+    private List<Component> components = List.of();
+    private volatile LinkView view = LinkView.EMPTY;
+    private volatile LinkView applied = LinkView.EMPTY;
+
+    Broker(BrokerServer server, MetadataImage first) {
+        this.server = server;
+        view = new LinkView(first, null);
+        calls = new CallServer(server.clusterId(), threads.workers());
+        requests = new Requests(server.dataPlaneRequestProcessor(), calls);
+        network = new BrokerNetwork(this, server);
+        health = new Health(this);
+    }
+
+    /** The running broker, for hooks; null on a controller, and before the broker loads its logs. */
+    public static @Nullable Broker running() {
+        return BrokerHooks.broker;
+    }
+
+    void assemble() {
+        components = Components.of(this);
+        components.forEach(component -> services.putIfAbsent(component.getClass(), component));
+    }
+
+    void start() {
+        components.forEach(Component::start);
+    }
+
+    void beforeMetadata(MetadataImage image) {
+        view = new LinkView(image, view);
+        components.forEach(component -> component.beforeMetadata(applied, view));
+    }
+
+    void afterMetadata(MetadataDelta delta) {
+        for (Component component : components) {
+            try {
+                component.afterMetadata(applied, view, delta);
+            } catch (RuntimeException e) {
+                LOG.error("{} could not apply metadata", component.getClass().getSimpleName(), e);
+            }
+        }
+        synchronized (applying) {
+            applied = view;
+            applying.notifyAll();
+        }
+    }
+
+    void stop() {
+        components.forEach(Component::stop);
+        threads.close();
+        network.close();
+    }
+
+    /** The latest view. Kafka may still be applying its leaders. */
+    public LinkView view() {
+        return view;
+    }
+
+    /** Waits until Kafka has applied this state of a link, and fails if the link has moved on. */
+    public Link awaitLink(LinkVersion wanted) throws InterruptedException {
+        long deadline = System.nanoTime() + APPLY_WAIT_NANOS;
+        synchronized (applying) {
+            while (versionOf(applied, wanted) < wanted.version() && deadline - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(applying, deadline - System.nanoTime());
+            }
+        }
+        Link link = view.link(wanted.name());
+        if (link == null || !link.at().equals(wanted) || versionOf(applied, wanted) < wanted.version()) {
+            throw new NoAnswer(
+                    "broker " + brokerId() + " is not at version " + wanted.version() + " of link " + wanted.name());
+        }
+        return link;
+    }
+
+    private static long versionOf(LinkView in, LinkVersion wanted) {
+        Link link = in.link(wanted.name());
+        return link != null && link.spec().id().equals(wanted.id())
+                ? link.state().version()
+                : -1;
+    }
+
+    /** Offers something to the other components. Each component is also offered under its own class. */
+    public <T> void provide(Class<T> type, T service) {
+        services.put(type, service);
+    }
+
+    public <T> T service(Class<T> type) {
+        return type.cast(Objects.requireNonNull(services.get(type), type::getName));
+    }
+
+    public BrokerServer server() {
+        return server;
+    }
+
+    public Threads threads() {
+        return threads;
+    }
+
+    public CallServer calls() {
+        return calls;
+    }
+
+    public Requests requests() {
+        return requests;
+    }
+
+    public BrokerNetwork network() {
+        return network;
+    }
+
+    public Health health() {
+        return health;
+    }
+
+    @Override
+    public String clusterId() {
+        return server.clusterId();
+    }
+
+    @Override
+    public int brokerId() {
+        return server.config().nodeId();
+    }
+
+    @Override
+    public Set<Integer> liveBrokers() {
+        return view.image().cluster().brokers().values().stream()
+                .filter(registration -> !registration.fenced())
+                .map(BrokerRegistration::id)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    @Override
+    public Set<Integer> registeredBrokers() {
+        return new TreeSet<>(view.image().cluster().brokers().keySet());
+    }
+
+    @Override
+    public boolean isDriver() {
+        return view.driver() == brokerId();
+    }
+
+    @Override
+    public List<Link> links() {
+        return view.links();
+    }
+
+    @Override
+    public <T> Optional<T> attachment(String link, String key, Class<T> type) {
+        return view.attachment(link, key, type);
+    }
+
+    @Override
+    public List<Topic> topics(String name) {
+        LinkView now = view;
+        Link link = now.link(name);
+        return link == null
+                ? List.of()
+                : now.topics(link).stream()
+                        .map(topic -> new Topic(
+                                topic.name(),
+                                LinkView.id(topic.id()),
+                                topic.partitions().size()))
+                        .toList();
+    }
+}

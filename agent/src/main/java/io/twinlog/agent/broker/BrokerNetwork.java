@@ -1,0 +1,168 @@
+package io.twinlog.agent.broker;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.agent.call.WitnessTransport;
+import io.twinlog.client.Carrier;
+import io.twinlog.client.ClusterClient;
+import io.twinlog.client.Connections;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import kafka.server.BrokerServer;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.network.ChannelBuilders;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.security.JaasContext;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.server.ControllerInformation;
+import org.apache.kafka.server.RaftControllerNodeProvider;
+
+/** A broker's way to every other node. Inside its cluster it uses the broker's own listeners and credentials. */
+public final class BrokerNetwork implements Network, AutoCloseable {
+    private final Broker broker;
+    private final RaftControllerNodeProvider activeController;
+    private final Connections brokers;
+    private final Connections controllers;
+    private final Connections peers =
+            new Connections(Dialer.of(() -> Agent.settings().peer()));
+    private final Map<Address.Peer, ClusterClient> peerClients = new ConcurrentHashMap<>();
+
+    BrokerNetwork(Broker broker, BrokerServer server) {
+        this.broker = broker;
+        KafkaConfig config = server.config();
+        activeController = RaftControllerNodeProvider.create(server.raftManager(), config);
+        ControllerInformation controller = activeController.get();
+        brokers = connections(
+                config,
+                config.interBrokerSecurityProtocol(),
+                config.interBrokerListenerName(),
+                config.saslMechanismInterBrokerProtocol());
+        controllers = connections(
+                config, controller.securityProtocol(), controller.listenerName(), controller.saslMechanism());
+        broker.calls()
+                .forwardWith(envelope -> broker.isDriver()
+                        ? Optional.empty()
+                        : Optional.of(send(broker.view().driver(), envelope)));
+    }
+
+    private static Connections connections(
+            KafkaConfig config, SecurityProtocol protocol, ListenerName listener, String mechanism) {
+        return new Connections(() -> ChannelBuilders.clientChannelBuilder(
+                protocol, JaasContext.Type.SERVER, config, listener, mechanism, Time.SYSTEM, new LogContext()));
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(Address to, Call<R> call, Duration timeout) {
+        CompletableFuture<R> answer = new CompletableFuture<>();
+        try {
+            route(to, call, timeout)
+                    .orTimeout(timeout.toMillis() + 200, TimeUnit.MILLISECONDS)
+                    .whenComplete((value, failure) -> {
+                        if (failure == null) {
+                            answer.complete(value);
+                        } else {
+                            answer.completeExceptionally(known(failure));
+                        }
+                    });
+        } catch (RuntimeException e) {
+            answer.completeExceptionally(known(e));
+        }
+        return answer;
+    }
+
+    /** Sends a call and waits for its answer. */
+    public <R> R await(Address to, Call<R> call, Duration timeout) {
+        return Futures.await(call(to, call, timeout));
+    }
+
+    private static RuntimeException known(Throwable failure) {
+        return Futures.cause(failure) instanceof Refusal refusal ? refusal : new NoAnswer(Futures.message(failure));
+    }
+
+    private <R> CompletableFuture<R> route(Address to, Call<R> call, Duration timeout) {
+        if (to instanceof Address.Witness witness) {
+            return broker.service(WitnessTransport.class).call(witness, call, timeout);
+        }
+        if (to instanceof Address.Peer peer) {
+            return CompletableFuture.supplyAsync(
+                    () -> peer(peer).call(call, timeout), broker.threads().workers());
+        }
+        Envelope envelope = Envelope.of(call, timeout, broker.clusterId());
+        CompletableFuture<Reply> reply = to instanceof Address.Controller
+                ? send(controllers, controllerEndpoint(), envelope)
+                : send(
+                        to instanceof Address.Broker one
+                                ? one.id()
+                                : broker.view().driver(),
+                        envelope);
+        return reply.thenApply(answer -> answer.open(call));
+    }
+
+    private CompletableFuture<Reply> send(int brokerId, Envelope envelope) {
+        if (brokerId == broker.brokerId()) {
+            return broker.calls().dispatch(envelope, new Caller("Broker:" + brokerId, null));
+        }
+        var registration = broker.view().image().cluster().broker(brokerId);
+        String listener = broker.server().config().interBrokerListenerName().value();
+        Endpoint endpoint = Optional.ofNullable(registration)
+                .flatMap(known -> known.node(listener))
+                .map(Endpoint::of)
+                .orElseThrow(() -> new NoAnswer(
+                        brokerId < 0 ? "the cluster has no live broker" : "broker " + brokerId + " is not registered"));
+        return send(brokers, endpoint, envelope);
+    }
+
+    private CompletableFuture<Reply> send(Connections connections, Endpoint to, Envelope envelope) {
+        return CompletableFuture.supplyAsync(
+                () -> Carrier.send(connections, to, envelope), broker.threads().workers());
+    }
+
+    private Endpoint controllerEndpoint() {
+        return activeController
+                .get()
+                .node()
+                .map(Endpoint::of)
+                .orElseThrow(() -> new NoAnswer("the cluster has no active controller"));
+    }
+
+    /** For Kafka's own requests to the active controller. */
+    public <T> T withController(Duration timeout, Function<KafkaConnection, T> work) {
+        return controllers.with(controllerEndpoint(), timeout, work);
+    }
+
+    /** Finds a live broker of the other cluster. */
+    public ClusterClient peer(Address.Peer peer) {
+        return peer.clusterId() == null
+                ? new ClusterClient(peers, peer.bootstrap(), null)
+                : peerClients.computeIfAbsent(peer, key -> new ClusterClient(peers, key.bootstrap(), key.clusterId()));
+    }
+
+    /** For Kafka's own requests, and calls with {@link Carrier}, to a chosen broker of the other cluster. */
+    public Connections peerConnections() {
+        return peers;
+    }
+
+    @Override
+    public void close() {
+        List.of(brokers, controllers, peers).forEach(Connections::close);
+    }
+}

@@ -1,0 +1,28 @@
+package io.twinlog.agent.broker;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The parts of Twinlog in a broker. They see metadata and requests in this order. */
+final class Components {
+    private Components() {}
+
+    static List<Component> of(Broker broker) {
+        List<Component> all = new ArrayList<>();
+        // Records: history and quarantine.
+
+        // Leases and flips.
+
+        // Following clients, the fence and producers.
+
+        // Mirroring.
+
+        // The recovery point.
+
+        // Groups.
+
+        // Topic sync and status.
+
+        return all;
+    }
+}

@@ -1,0 +1,174 @@
+package io.twinlog.agent.broker;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Links;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.store.StateCodec;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.jspecify.annotations.Nullable;
+
+/** The links in one metadata image. It never changes, and its look-ups are cheap enough for the produce path. */
+public final class LinkView {
+    public static final ConfigResource STATE = new ConfigResource(ConfigResource.Type.BROKER, StateCodec.RESOURCE);
+    static final LinkView EMPTY = new LinkView(MetadataImage.EMPTY, null);
+
+    private final MetadataImage image;
+    private final Map<String, String> settings;
+    private final List<Link> links;
+    private final Membership membership;
+    private final Map<String, Optional<Decoded>> attachments = new ConcurrentHashMap<>();
+    private final Map<String, Decoded> lastDecoded;
+    private final int driver;
+
+    private record Decoded(String json, Object value) {}
+
+    /** Indexes into the list of links. */
+    private record Membership(Map<String, Integer> byTopic, Map<String, Integer> byShadow) {}
+
+    LinkView(MetadataImage image, @Nullable LinkView previous) {
+        this.image = image;
+        boolean sameSettings = previous != null && previous.image.configs() == image.configs();
+        settings = previous != null && sameSettings
+                ? previous.settings
+                : image.configs().configMapForResource(STATE);
+        links = previous != null && sameSettings ? previous.links : StateCodec.links(settings);
+        membership = previous != null
+                        && previous.image.topics().topicsByName()
+                                == image.topics().topicsByName()
+                        && previous.specs().equals(specs())
+                ? previous.membership
+                : new Membership(new ConcurrentHashMap<>(), shadows());
+        lastDecoded = previous == null ? new ConcurrentHashMap<>() : previous.lastDecoded;
+        lastDecoded.keySet().removeIf(key -> !StateCodec.hasAttachment(settings, key));
+        driver = image.cluster().brokers().values().stream()
+                .filter(registration -> !registration.fenced() && !registration.inControlledShutdown())
+                .mapToInt(BrokerRegistration::id)
+                .min()
+                .orElse(-1);
+    }
+
+    private List<LinkSpec> specs() {
+        return links.stream().map(Link::spec).toList();
+    }
+
+    private Map<String, Integer> shadows() {
+        Map<String, Integer> shadows = new HashMap<>();
+        for (int i = 0; i < links.size(); i++) {
+            for (Shadow shadow : Shadow.values()) {
+                shadows.put(shadow.topic(links.get(i).spec()), i);
+            }
+        }
+        return shadows;
+    }
+
+    public MetadataImage image() {
+        return image;
+    }
+
+    /** The ID of the broker that drives the links; -1 if none is live. */
+    public int driver() {
+        return driver;
+    }
+
+    public List<Link> links() {
+        return links;
+    }
+
+    public @Nullable Link link(String name) {
+        return links.stream()
+                .filter(link -> link.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The link that an operator means: the named one, or else the only one. */
+    public Link chosen(@Nullable String name) {
+        return Links.choose(links, name);
+    }
+
+    /** The link that covers a topic, which need not exist. Shadows are not covered. */
+    public @Nullable Link linkOfTopic(String topic) {
+        if (links.isEmpty()) {
+            return null;
+        }
+        Integer index = membership.byTopic().get(topic);
+        if (index == null) {
+            index = 0;
+            while (index < links.size() && !links.get(index).spec().coversTopic(topic)) {
+                index++;
+            }
+            // Clients can name any topic, so only real ones are remembered.
+            if (image.topics().getTopic(topic) != null) {
+                membership.byTopic().put(topic, index);
+            }
+        }
+        return index < links.size() ? links.get(index) : null;
+    }
+
+    public @Nullable Link linkOfShadow(String topic) {
+        Integer index = membership.byShadow().get(topic);
+        return index == null ? null : links.get(index);
+    }
+
+    public @Nullable Link linkOfGroup(String group) {
+        for (Link link : links) {
+            if (link.spec().coversGroup(group)) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    /** The topics that a link covers, by name. */
+    public List<TopicImage> topics(Link link) {
+        return image.topics().topicsByName().values().stream()
+                .filter(topic -> {
+                    Link owner = linkOfTopic(topic.name());
+                    return owner != null && owner.name().equals(link.name());
+                })
+                .sorted(Comparator.comparing(TopicImage::name))
+                .toList();
+    }
+
+    /** Decodes an attachment only when its text has changed. */
+    public <T> Optional<T> attachment(String link, String name, Class<T> type) {
+        String key = link + "/" + name;
+        return attachments
+                .computeIfAbsent(
+                        key,
+                        unused -> StateCodec.attachment(settings, link, name)
+                                .map(json -> lastDecoded.compute(
+                                        key,
+                                        (same, last) ->
+                                                last != null && last.json().equals(json)
+                                                        ? last
+                                                        : new Decoded(json, Json.read(json, type)))))
+                .map(decoded -> type.cast(decoded.value()));
+    }
+
+    public Set<String> attachmentNames(String link) {
+        return StateCodec.attachmentNames(settings, link);
+    }
+
+    public static UUID id(Uuid kafkas) {
+        return new UUID(kafkas.getMostSignificantBits(), kafkas.getLeastSignificantBits());
+    }
+
+    public static Uuid kafkaId(UUID id) {
+        return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    }
+}

@@ -1,0 +1,10 @@
+package io.twinlog.agent.broker;
+
+import io.twinlog.core.link.Link;
+import kafka.cluster.Partition;
+
+/** Which partitions of a writing link are open. */
+public interface Openings {
+    /** True if this leader's log has been cut for the link's generation, or never needed to be. Cheap. */
+    boolean isOpen(Link link, Partition partition);
+}

@@ -1,0 +1,121 @@
+package io.twinlog.agent.broker;
+
+import io.twinlog.agent.call.CallServer;
+import io.twinlog.client.Carrier;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import kafka.network.RequestChannel;
+import kafka.server.KafkaApis;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.network.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets components see Kafka's requests and responses, in the order in which they registered, on Kafka's threads. An
+ * interceptor that throws fails its request: with that error if it is one of Kafka's.
+ */
+public final class Requests {
+    private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
+
+    private final KafkaApis apis;
+    private final CallServer calls;
+    private final Map<ApiKeys, List<Before>> before = new EnumMap<>(ApiKeys.class);
+    private final Map<ApiKeys, List<After>> after = new EnumMap<>(ApiKeys.class);
+
+    @FunctionalInterface
+    public interface Before {
+        /** True if it has answered the request or will, so that Kafka must not. The request is not yet authorized. */
+        boolean intercept(Request request);
+    }
+
+    @FunctionalInterface
+    public interface After {
+        /** The response to send: the same, changed or not, or another. Runs for the interceptors' answers too. */
+        AbstractResponse rewrite(Request request, AbstractResponse response);
+    }
+
+    Requests(KafkaApis apis, CallServer calls) {
+        this.apis = apis;
+        this.calls = calls;
+    }
+
+    public KafkaApis apis() {
+        return apis;
+    }
+
+    /** Only while components are being made. */
+    public void before(ApiKeys api, Before interceptor) {
+        before.computeIfAbsent(api, key -> new ArrayList<>()).add(interceptor);
+    }
+
+    /** Only while components are being made. */
+    public void after(ApiKeys api, After interceptor) {
+        after.computeIfAbsent(api, key -> new ArrayList<>()).add(interceptor);
+    }
+
+    public void respond(Request request, AbstractResponse response) {
+        apis.requestChannel().sendResponse(request, response);
+    }
+
+    /** Answers with an error in every part, or closes the connection if the client expects no answer. */
+    public void fail(Request request, Throwable error) {
+        AbstractResponse response = request.body().getErrorResponse(0, error);
+        if (response == null) {
+            apis.requestChannel().closeConnection(request, request.body().errorCounts(error));
+        } else {
+            respond(request, response);
+        }
+    }
+
+    /** Queues an intercepted request again; it meets every interceptor anew. It may block, so not on Kafka's threads. */
+    public void resume(Request request) {
+        apis.requestChannel().sendRequest(request);
+    }
+
+    boolean intercept(Request request) {
+        try {
+            if (calls.intercept(request, apis.requestChannel(), apis.authHelper())) {
+                return true;
+            }
+            for (Before interceptor : before.getOrDefault(request.header().apiKey(), List.of())) {
+                if (interceptor.intercept(request)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (RuntimeException | LinkageError e) {
+            fail(request, logged(request, e));
+            return true;
+        }
+    }
+
+    AbstractResponse rewrite(RequestChannel channel, Request request, AbstractResponse original) {
+        List<After> interceptors = after.get(request.header().apiKey());
+        if (interceptors == null || channel != apis.requestChannel() || Carrier.payload(original.data()) != null) {
+            return original;
+        }
+        try {
+            AbstractResponse response = original;
+            for (After interceptor : interceptors) {
+                response = interceptor.rewrite(request, response);
+            }
+            return response;
+        } catch (RuntimeException | LinkageError e) {
+            return request.body().getErrorResponse(0, logged(request, e));
+        }
+    }
+
+    private static Throwable logged(Request request, Throwable failure) {
+        if (!(failure instanceof org.apache.kafka.common.errors.ApiException)) {
+            LOG.error(
+                    "Failed a {} request, since its interceptor failed",
+                    request.header().apiKey(),
+                    failure);
+        }
+        return failure;
+    }
+}

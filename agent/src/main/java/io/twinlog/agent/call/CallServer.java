@@ -1,0 +1,177 @@
+package io.twinlog.agent.call;
+
+import io.twinlog.client.Carrier;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Reply;
+import io.twinlog.core.store.Packet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import kafka.network.RequestChannel;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.AuthHelper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves calls on a broker or a controller. Handlers run on worker threads, never on Kafka's. */
+public final class CallServer {
+    private static final Logger LOG = LoggerFactory.getLogger(CallServer.class);
+
+    private final String clusterId;
+    private final Executor workers;
+    private final Map<String, Route<?, ?>> routes = new ConcurrentHashMap<>();
+    private volatile Function<Envelope, Optional<CompletableFuture<Reply>>> toDriver = envelope -> Optional.empty();
+
+    /** May block. */
+    @FunctionalInterface
+    public interface Handler<C, R> {
+        R handle(C call, Caller caller) throws Exception;
+    }
+
+    private record Route<C, R>(
+            Class<C> type, Access access, boolean onDriver, Handler<C, CompletableFuture<R>> handler) {
+        CompletableFuture<Reply> run(Envelope envelope, Caller caller) throws Exception {
+            return handler.handle(Packet.read(envelope.body(), type), caller).thenApply(Reply::of);
+        }
+    }
+
+    public CallServer(String clusterId, Executor workers) {
+        this.clusterId = clusterId;
+        this.workers = workers;
+    }
+
+    public <R, C extends Call<R>> void serve(Class<C> type, Access access, Handler<C, R> handler) {
+        serveAsync(type, access, completed(handler));
+    }
+
+    public <R, C extends Call<R>> void serveAsync(
+            Class<C> type, Access access, Handler<C, CompletableFuture<R>> handler) {
+        add(new Route<>(type, access, false, handler));
+    }
+
+    /** For a call that the driver answers: any other broker passes it on. */
+    public <R, C extends Call<R>> void serveOnDriver(Class<C> type, Access access, Handler<C, R> handler) {
+        serveOnDriverAsync(type, access, completed(handler));
+    }
+
+    public <R, C extends Call<R>> void serveOnDriverAsync(
+            Class<C> type, Access access, Handler<C, CompletableFuture<R>> handler) {
+        add(new Route<>(type, access, true, handler));
+    }
+
+    private static <C, R> Handler<C, CompletableFuture<R>> completed(Handler<C, R> handler) {
+        return (call, caller) -> CompletableFuture.completedFuture(handler.handle(call, caller));
+    }
+
+    private void add(Route<?, ?> route) {
+        if (routes.putIfAbsent(route.type().getSimpleName(), route) != null) {
+            throw new IllegalStateException(
+                    "Two calls are named " + route.type().getSimpleName());
+        }
+    }
+
+    /** @param forward passes a call to the driver; empty if this broker is the driver */
+    public void forwardWith(Function<Envelope, Optional<CompletableFuture<Reply>>> forward) {
+        toDriver = forward;
+    }
+
+    /** Answers a Kafka request if it carries a call, and returns whether it did. */
+    public boolean intercept(Request request, RequestChannel channel, AuthHelper auth) {
+        byte[] payload = request.header().apiKey() == ApiKeys.DESCRIBE_CLUSTER
+                ? Carrier.payload(request.body().data())
+                : null;
+        if (payload == null) {
+            return false;
+        }
+        CompletableFuture<Reply> reply;
+        try {
+            Envelope envelope = Packet.read(payload, Envelope.class);
+            reply = dispatch(envelope, authorize(envelope, request, auth));
+        } catch (RuntimeException e) {
+            reply = CompletableFuture.completedFuture(Reply.failed(e));
+        }
+        reply.thenAccept(answer -> channel.sendResponse(request, Carrier.response(answer)));
+        return true;
+    }
+
+    private Caller authorize(Envelope envelope, Request request, AuthHelper auth) {
+        String principal = request.context().principal().toString();
+        Access access = envelope.onBehalfOf() == null ? route(envelope).access() : Access.NODE;
+        if (!auth.authorize(request.context(), access.operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
+            throw new Refusal(principal + " may not do this; grant it " + access.operation + " on the cluster.");
+        }
+        return new Caller(Objects.requireNonNullElse(envelope.onBehalfOf(), principal), request.context());
+    }
+
+    /** Runs a call that is authorized. The future never fails, and ends within the call's timeout. */
+    public CompletableFuture<Reply> dispatch(Envelope envelope, Caller caller) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        try {
+            workers.execute(() -> run(envelope, caller)
+                    .whenComplete(
+                            (answer, failure) -> reply.complete(failure == null ? answer : failed(envelope, failure))));
+        } catch (RejectedExecutionException e) {
+            reply.complete(Reply.failed(new NoAnswer("the node is too busy or is stopping")));
+        }
+        return reply.completeOnTimeout(
+                new Reply(null, envelope.type() + " did not finish in time", false),
+                envelope.timeoutMs(),
+                TimeUnit.MILLISECONDS);
+    }
+
+    private CompletableFuture<Reply> run(Envelope envelope, Caller caller) {
+        try {
+            if (envelope.clusterId() != null && !envelope.clusterId().equals(clusterId)) {
+                throw new Refusal("Cluster " + clusterId + " answers at the address of cluster " + envelope.clusterId()
+                        + "; correct the address with 'link alter'.");
+            }
+            Route<?, ?> route = route(envelope);
+            // One hop only: two brokers may each take the other for the driver.
+            if (route.onDriver() && envelope.onBehalfOf() == null) {
+                var passed = toDriver.apply(new Envelope(
+                        envelope.type(), envelope.body(), envelope.timeoutMs(), clusterId, caller.principal()));
+                if (passed.isPresent()) {
+                    return passed.get();
+                }
+            }
+            return route.run(envelope, caller);
+        } catch (Exception | LinkageError e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Route<?, ?> route(Envelope envelope) {
+        Route<?, ?> route = routes.get(String.valueOf(envelope.type()));
+        if (route == null) {
+            throw new Refusal("This node does not serve " + envelope.type()
+                    + "; give the address of a broker that runs the same Twinlog release.");
+        }
+        return route;
+    }
+
+    private static Reply failed(Envelope envelope, Throwable failure) {
+        Throwable cause = Futures.cause(failure);
+        if (!(cause instanceof Refusal
+                || cause instanceof NoAnswer
+                || cause instanceof TimeoutException
+                || cause instanceof InterruptedException
+                || cause instanceof org.apache.kafka.common.errors.ApiException)) {
+            LOG.error("The call {} failed", envelope.type(), cause);
+        }
+        return Reply.failed(cause);
+    }
+}

@@ -1,0 +1,28 @@
+package io.twinlog.core.link;
+
+import io.twinlog.core.Refusal;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Picks the link that an operator means. */
+public final class Links {
+    private Links() {}
+
+    /** The named link, or else the only one. */
+    public static Link choose(List<Link> links, @Nullable String name) {
+        if (links.isEmpty()) {
+            throw new Refusal("This cluster has no link; make one with 'link create'.");
+        }
+        List<Link> matching = links.stream()
+                .filter(link -> name == null || link.name().equals(name))
+                .toList();
+        if (matching.size() != 1) {
+            throw new Refusal(
+                    (name == null ? "This cluster has several links" : "This cluster has no link named '" + name + "'")
+                            + "; choose with --link from: "
+                            + links.stream().map(Link::name).collect(Collectors.joining(", ")) + ".");
+        }
+        return matching.get(0);
+    }
+}
