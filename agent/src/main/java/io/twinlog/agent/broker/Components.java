@@ -10,6 +10,7 @@ final class Components {
     static List<Component> of(Broker broker) {
         List<Component> all = new ArrayList<>();
         // Records: history and quarantine.
+        all.add(new io.twinlog.agent.records.RecordKeeper(broker));
 
         // Leases and flips.
 

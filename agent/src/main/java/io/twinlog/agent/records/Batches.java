@@ -1,0 +1,25 @@
+package io.twinlog.agent.records;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
+
+/** Turns what a log read returns into bytes. */
+final class Batches {
+    private Batches() {}
+
+    /** The whole batches: a read may end in the middle of one. */
+    static byte[] whole(Records records) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(records.sizeInBytes());
+        if (records instanceof FileRecords file) {
+            file.readInto(buffer, 0);
+        } else {
+            buffer.put(((MemoryRecords) records).buffer()).flip();
+        }
+        int valid = MemoryRecords.readableRecords(buffer).validBytes();
+        return valid == buffer.capacity() ? buffer.array() : Arrays.copyOf(buffer.array(), valid);
+    }
+}

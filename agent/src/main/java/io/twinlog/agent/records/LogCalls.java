@@ -1,0 +1,155 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Internal;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import kafka.server.ReplicaManager;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ProduceResponse.PartitionResponse;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.server.common.RequestLocal;
+import org.apache.kafka.server.quota.QuotaFactory;
+import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.server.storage.log.FetchParams;
+import org.apache.kafka.server.storage.log.FetchPartitionData;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
+import org.jspecify.annotations.Nullable;
+import scala.Tuple2;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.runtime.BoxedUnit;
+
+/** Reads and appends for the cluster's own brokers, at a partition's leader. Clients cannot touch Twinlog's topics. */
+final class LogCalls {
+    static final Duration TIMEOUT = Duration.ofSeconds(15);
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final Broker broker;
+
+    /** @param lastEpoch the epoch of the batch before the offset; -1 if unknown */
+    record ReadLog(String topic, int partition, long offset, int lastEpoch, long waitMs) implements Call<LogBytes> {}
+
+    /** @param lost whether the offset is no longer a place in this log */
+    record LogBytes(byte[] batches, long logStart, long highWatermark, boolean lost) {}
+
+    /** @param value null for a tombstone */
+    record Entry(String key, byte @Nullable [] value) {}
+
+    record AppendLog(String topic, int partition, List<Entry> entries) implements Call<Appended> {}
+
+    record Appended(long firstOffset) {}
+
+    LogCalls(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(ReadLog.class, Access.NODE, (call, caller) -> read(call));
+        broker.calls().serveAsync(AppendLog.class, Access.NODE, (call, caller) -> append(call));
+    }
+
+    static Address leaderOf(Broker broker, String topic, int partition) {
+        TopicImage image = broker.view().image().topics().getTopic(topic);
+        var registration = image == null ? null : image.partitions().get(partition);
+        if (registration == null || registration.leader < 0) {
+            throw new NoAnswer(topic + "-" + partition + " has no leader");
+        }
+        return new Address.Broker(registration.leader);
+    }
+
+    private TopicIdPartition own(String topic, int partition) {
+        TopicImage image = broker.view().image().topics().getTopic(topic);
+        if (!Internal.isTwinlogs(topic)) {
+            throw new Refusal(topic + " is not one of Twinlog's topics; use a Kafka client for it.");
+        }
+        if (image == null) {
+            throw new NoAnswer(topic + " does not exist yet");
+        }
+        return new TopicIdPartition(image.id(), partition, topic);
+    }
+
+    private LogBytes read(ReadLog call) throws Exception {
+        TopicIdPartition partition = own(call.topic(), call.partition());
+        ReplicaManager replicas = broker.server().replicaManager();
+        long logStart = replicas.getPartitionOrException(partition).logStartOffset();
+        var wanted = new FetchRequest.PartitionData(
+                partition.topicId(),
+                Math.max(call.offset(), logStart),
+                -1,
+                CHUNK_BYTES,
+                Optional.empty(),
+                call.lastEpoch() < 0 ? Optional.empty() : Optional.of(call.lastEpoch()));
+        CompletableFuture<FetchPartitionData> fetched = new CompletableFuture<>();
+        replicas.fetchMessages(
+                new FetchParams(
+                        FetchRequest.CONSUMER_REPLICA_ID,
+                        -1,
+                        call.waitMs(),
+                        1,
+                        CHUNK_BYTES,
+                        FetchIsolation.HIGH_WATERMARK,
+                        Optional.empty()),
+                CollectionConverters.asScala(List.of(new Tuple2<>(partition, wanted))),
+                QuotaFactory.UNBOUNDED_QUOTA,
+                results -> {
+                    fetched.complete(results.head()._2());
+                    return BoxedUnit.UNIT;
+                });
+        FetchPartitionData data = fetched.get(call.waitMs() + TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        boolean lost = data.error == Errors.OFFSET_OUT_OF_RANGE
+                || data.divergingEpoch.isPresent()
+                || (call.offset() > 0 && call.offset() < logStart);
+        if (!lost && data.error != Errors.NONE) {
+            throw new NoAnswer(partition.topicPartition() + ": " + data.error);
+        }
+        return new LogBytes(lost ? new byte[0] : Batches.whole(data.records), logStart, data.highWatermark, lost);
+    }
+
+    private CompletableFuture<Appended> append(AppendLog call) {
+        TopicIdPartition partition = own(call.topic(), call.partition());
+        MemoryRecords records = MemoryRecords.withRecords(
+                Compression.NONE,
+                call.entries().stream()
+                        .map(entry -> new SimpleRecord(
+                                System.currentTimeMillis(),
+                                entry.key().getBytes(StandardCharsets.UTF_8),
+                                entry.value()))
+                        .toArray(SimpleRecord[]::new));
+        CompletableFuture<Appended> appended = new CompletableFuture<>();
+        ReplicaManager replicas = broker.server().replicaManager();
+        replicas.appendRecords(
+                TIMEOUT.toMillis(),
+                (short) -1,
+                true,
+                AppendOrigin.COORDINATOR,
+                CollectionConverters.asScala(Map.of(partition, records)),
+                responses -> {
+                    PartitionResponse response = responses.values().iterator().next();
+                    if (response.error == Errors.NONE) {
+                        appended.complete(new Appended(response.baseOffset));
+                    } else {
+                        appended.completeExceptionally(
+                                new NoAnswer(partition.topicPartition() + ": " + response.error));
+                    }
+                    return BoxedUnit.UNIT;
+                },
+                statistics -> BoxedUnit.UNIT,
+                RequestLocal.noCaching(),
+                CollectionConverters.asScala(Map.of()),
+                (short) 0);
+        replicas.tryCompleteActions();
+        return appended;
+    }
+}

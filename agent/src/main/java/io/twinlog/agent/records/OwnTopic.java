@@ -1,0 +1,103 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Internal;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.CreateTopicsResponse;
+
+/** A compacted topic of Twinlog's own, replicated like the cluster's group offsets. Nothing in it expires. */
+final class OwnTopic {
+    private final Broker broker;
+    private final String name;
+    private final int partitions;
+
+    OwnTopic(Broker broker, String suffix, int partitions) {
+        this.broker = broker;
+        this.name = Internal.PREFIX + "_" + suffix;
+        this.partitions = partitions;
+    }
+
+    String name() {
+        return name;
+    }
+
+    int partitions() {
+        return partitions;
+    }
+
+    boolean exists() {
+        return broker.view().image().topics().getTopic(name) != null;
+    }
+
+    void createIfMissing() {
+        if (exists()) {
+            return;
+        }
+        short replicas = broker.server().config().groupCoordinatorConfig().offsetsTopicReplicationFactor();
+        CreatableTopic topic =
+                new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);
+        Map.of(
+                        TopicConfig.CLEANUP_POLICY_CONFIG,
+                        TopicConfig.CLEANUP_POLICY_COMPACT,
+                        TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                        String.valueOf(Math.min(2, replicas)),
+                        TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                        "false",
+                        TopicConfig.COMPRESSION_TYPE_CONFIG,
+                        "producer",
+                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                        String.valueOf(64 << 20),
+                        TopicConfig.SEGMENT_BYTES_CONFIG,
+                        String.valueOf(128 << 20),
+                        // Purged records leave the disk within a day.
+                        TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG,
+                        String.valueOf(TimeUnit.HOURS.toMillis(12)))
+                .forEach((key, value) -> topic.configs()
+                        .add(new CreatableTopicConfig().setName(key).setValue(value)));
+        CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs((int) LogCalls.TIMEOUT.toMillis());
+        request.topics().add(topic);
+        CreateTopicsResponse response = broker.network()
+                .withController(
+                        LogCalls.TIMEOUT,
+                        connection -> connection.call(new CreateTopicsRequest.Builder(request), LogCalls.TIMEOUT));
+        var result = response.data().topics().iterator().next();
+        if (result.errorCode() != Errors.NONE.code() && result.errorCode() != Errors.TOPIC_ALREADY_EXISTS.code()) {
+            throw new NoAnswer("cannot create " + name + ": " + result.errorMessage());
+        }
+    }
+
+    /** Blocks until the entries are replicated, and returns the offset of the first. */
+    long append(int partition, List<LogCalls.Entry> entries) {
+        return retrying(() -> broker.network()
+                        .await(
+                                LogCalls.leaderOf(broker, name, partition),
+                                new LogCalls.AppendLog(name, partition, entries),
+                                LogCalls.TIMEOUT))
+                .firstOffset();
+    }
+
+    /** Rides out a change of leader. */
+    static <T> T retrying(Supplier<T> work) {
+        long deadline = System.nanoTime() + LogCalls.TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return work.get();
+            } catch (NoAnswer e) {
+                if (System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+                java.util.concurrent.locks.LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            }
+        }
+    }
+}

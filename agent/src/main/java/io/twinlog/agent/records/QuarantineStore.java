@@ -1,0 +1,202 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.CallServer;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.call.Quarantined.Listing;
+import io.twinlog.core.call.Quarantined.Piece;
+import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.store.Packet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** Keeps dropped batches as pieces in a replicated topic. A range exists once its index entry does, which is written last. */
+final class QuarantineStore implements Quarantine {
+    private static final String INDEX = "quarantine/";
+    private static final int PIECE_BYTES = 1 << 20;
+    private static final int TOMBSTONES_PER_BATCH = 1000;
+
+    private final Broker broker;
+    private final OwnTopic pieces;
+    private final Journal index;
+
+    QuarantineStore(Broker broker, OwnTopic pieces, Journal index) {
+        this.broker = broker;
+        this.pieces = pieces;
+        this.index = index;
+        CallServer calls = broker.calls();
+        calls.serve(
+                Quarantined.ListQuarantine.class,
+                Access.READ,
+                (call, caller) -> new Listing(
+                        all(saved -> call.link() == null || saved.link().equals(call.link()))));
+        calls.serve(Quarantined.ReadQuarantine.class, Access.READ, this::read);
+        calls.serve(Quarantined.PurgeQuarantine.class, Access.OPERATE, (call, caller) -> purge(call.ids()));
+        calls.serve(Quarantined.NoteReplay.class, Access.OPERATE, (call, caller) -> {
+            index.put(INDEX + call.range().id(), call.range());
+            return Done.DONE;
+        });
+    }
+
+    @Override
+    public Suffix save(Link link, UnifiedLog log, long start, long end) {
+        TopicPartition source = log.topicPartition();
+        Suffix range = new Suffix(source.topic(), source.partition(), start, end);
+        if (start >= end) {
+            return range;
+        }
+        UUID topicId = LinkView.id(log.topicId().orElseThrow());
+        // Two attempts at one range may differ in how it is split, so each keeps its pieces under keys of its own.
+        String attempt = UUID.randomUUID().toString();
+        int storePartition = Math.floorMod(source.hashCode(), pieces.partitions());
+        String id = id(topicId, range, log);
+        List<Long> offsets = new ArrayList<>();
+        long records = 0;
+        long bytes = 0;
+        for (long next = Math.max(start, log.logStartOffset()); next < end; ) {
+            byte[] read = read(log, next);
+            int size = 0;
+            next = end;
+            for (RecordBatch batch :
+                    MemoryRecords.readableRecords(ByteBuffer.wrap(read)).batches()) {
+                if (batch.baseOffset() < end) {
+                    size += batch.sizeInBytes();
+                    records += batch.isControlBatch() ? 0 : batch.countOrNull();
+                    next = batch.nextOffset();
+                }
+            }
+            if (size > 0) {
+                Piece piece = new Piece(id, source.topic(), Arrays.copyOf(read, size));
+                offsets.add(pieces.append(
+                        storePartition,
+                        List.of(new LogCalls.Entry(attempt + "/" + offsets.size(), Packet.write(piece)))));
+                bytes += size;
+            }
+        }
+        index.put(
+                INDEX + id,
+                new Saved(
+                        id,
+                        link.name(),
+                        link.generation(),
+                        System.currentTimeMillis(),
+                        topicId,
+                        range,
+                        records,
+                        bytes,
+                        storePartition,
+                        offsets,
+                        null));
+        return range;
+    }
+
+    /** The same for the same records, whichever replica saves them: offsets and an epoch name records for good. */
+    private static String id(UUID topicId, Suffix range, UnifiedLog log) {
+        int epoch = log.leaderEpochCache().epochForOffset(range.suffixEnd() - 1).orElse(-1);
+        CRC32C hash = new CRC32C();
+        hash.update((topicId + "/" + range.suffixEnd() + "/" + epoch).getBytes(StandardCharsets.UTF_8));
+        return String.format(
+                Locale.ROOT, "%s-%d@%d.%08x", range.topic(), range.partition(), range.suffixStart(), hash.getValue());
+    }
+
+    private static byte[] read(UnifiedLog log, long offset) {
+        try {
+            return Batches.whole(log.read(offset, PIECE_BYTES, FetchIsolation.LOG_END, true).records);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public List<Suffix> saved(String link, int generation) {
+        return all(saved -> saved.link().equals(link) && saved.generation() == generation).stream()
+                .map(Saved::range)
+                .toList();
+    }
+
+    private List<Saved> all(Predicate<Saved> wanted) {
+        return index.values(INDEX, Saved.class).stream().filter(wanted).toList();
+    }
+
+    private Piece read(Quarantined.ReadQuarantine call, Caller caller) {
+        Record record = stored(call.storePartition(), call.piece())
+                .orElseThrow(() -> new Refusal("That part of the quarantine has been purged; list it again."));
+        Piece piece = Packet.read(Utils.toArray(record.value()), Piece.class);
+        RequestContext context = caller.context();
+        if (context == null
+                || !broker.requests()
+                        .apis()
+                        .authHelper()
+                        .authorize(context, AclOperation.READ, ResourceType.TOPIC, piece.topic())) {
+            throw new Refusal(
+                    caller.principal() + " may not read these quarantined records; grant it READ on their topic.");
+        }
+        return piece;
+    }
+
+    private Optional<Record> stored(int partition, long offset) {
+        LogCalls.LogBytes read = OwnTopic.retrying(() -> broker.network()
+                .await(
+                        LogCalls.leaderOf(broker, pieces.name(), partition),
+                        new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0),
+                        LogCalls.TIMEOUT));
+        Iterator<Record> records = MemoryRecords.readableRecords(ByteBuffer.wrap(read.batches()))
+                .records()
+                .iterator();
+        return Optional.ofNullable(records.hasNext() ? records.next() : null)
+                .filter(record -> record.offset() == offset && record.hasValue());
+    }
+
+    private Listing purge(Set<String> ids) {
+        List<Saved> doomed = all(saved -> ids.contains(saved.id()));
+        for (Saved saved : doomed) {
+            Optional<String> attempt = saved.pieces().stream()
+                    .findFirst()
+                    .flatMap(first -> stored(saved.storePartition(), first))
+                    .map(record -> Utils.utf8(record.key()).split("/", 2)[0]);
+            index.remove(INDEX + saved.id());
+            for (int from = 0; attempt.isPresent() && from < saved.pieces().size(); from += TOMBSTONES_PER_BATCH) {
+                pieces.append(
+                        saved.storePartition(),
+                        java.util.stream.IntStream.range(
+                                        from,
+                                        Math.min(
+                                                from + TOMBSTONES_PER_BATCH,
+                                                saved.pieces().size()))
+                                .mapToObj(piece -> new LogCalls.Entry(attempt.get() + "/" + piece, null))
+                                .toList());
+            }
+        }
+        return new Listing(doomed);
+    }
+}

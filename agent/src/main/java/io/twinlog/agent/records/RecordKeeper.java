@@ -1,0 +1,87 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.SyncClock;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The component that keeps a cluster's history and quarantine. */
+public final class RecordKeeper implements Component, History {
+    private static final String EVENTS = "event/";
+    private static final int QUARANTINE_PARTITIONS = 12;
+
+    private final Broker broker;
+    private final List<OwnTopic> topics;
+    private final Journal journal;
+    private final SyncClock creation = new SyncClock("history and quarantine", System::nanoTime);
+
+    public RecordKeeper(Broker broker) {
+        this.broker = broker;
+        OwnTopic history = new OwnTopic(broker, "history", 1);
+        OwnTopic quarantine = new OwnTopic(broker, "quarantine", QUARANTINE_PARTITIONS);
+        topics = List.of(history, quarantine);
+        journal = new Journal(broker, history);
+        new LogCalls(broker);
+        broker.provide(History.class, this);
+        broker.provide(Quarantine.class, new QuarantineStore(broker, quarantine, journal));
+        broker.calls()
+                .serve(
+                        Operator.ReadHistory.class,
+                        Access.READ,
+                        (call, caller) -> new Operator.Events(
+                                call.link() == null ? journal.values(EVENTS, Event.class) : events(call.link())));
+        broker.health().register((link, report) -> {
+            String error = creation.health().lastError();
+            if (error != null) {
+                report.problems()
+                        .add(new Problem(
+                                "no-quarantine",
+                                true,
+                                "Nothing can be quarantined: " + error,
+                                "Let the brokers create Twinlog's topics."));
+            }
+        });
+    }
+
+    @Override
+    public void start() {
+        broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
+    }
+
+    private void createTopics() {
+        try {
+            if (broker.isDriver() && !broker.links().isEmpty()) {
+                topics.forEach(OwnTopic::createIfMissing);
+            }
+            creation.succeeded();
+        } catch (NoAnswer | Refusal e) {
+            creation.failed(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Done> record(Event event) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    journal.put(EVENTS + event.link() + "/" + event.id(), event);
+                    return Done.DONE;
+                },
+                broker.threads().workers());
+    }
+
+    @Override
+    public List<Event> events(String link) {
+        return journal.values(EVENTS + link + "/", Event.class);
+    }
+}
