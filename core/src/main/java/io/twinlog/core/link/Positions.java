@@ -13,15 +13,35 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A position for each of many partitions. It is encoded as a few numbers a partition, grouped by topic. */
-public record Positions(Map<PartitionId, Position> byPartition) {
+public final class Positions {
     public static final Positions NONE = new Positions(Map.of());
 
     /** @param rows index, offset and epoch of each partition in turn */
     record Packed(UUID topic, List<Long> rows) {}
 
-    @JsonCreator(mode = JsonCreator.Mode.DISABLED)
-    public Positions {
-        byPartition = Collections.unmodifiableMap(byPartition);
+    private final Map<PartitionId, Position> byPartition;
+
+    public Positions(Map<PartitionId, Position> byPartition) {
+        this.byPartition = Collections.unmodifiableMap(byPartition);
+    }
+
+    public Map<PartitionId, Position> byPartition() {
+        return byPartition;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Positions positions && byPartition.equals(positions.byPartition);
+    }
+
+    @Override
+    public int hashCode() {
+        return byPartition.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return byPartition.toString();
     }
 
     public @Nullable Position get(PartitionId partition) {
