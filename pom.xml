@@ -18,6 +18,7 @@
     <module>agent</module>
     <module>lab</module>
     <module>cli</module>
+    <module>dist</module>
     <module>system-tests</module>
   </modules>
 

@@ -21,6 +21,14 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- Only orders the build: sandboxes run the release in dist/target. -->
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-dist</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-streams</artifactId>
       <version>${kafka.version}</version>

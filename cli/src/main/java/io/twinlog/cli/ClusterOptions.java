@@ -1,0 +1,34 @@
+package io.twinlog.cli;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that name a cluster and a link. */
+public final class ClusterOptions {
+    @Option(
+            names = "--bootstrap-server",
+            required = true,
+            paramLabel = "HOST:PORT,...",
+            description = "The cluster to act on.")
+    Addresses bootstrap;
+
+    @Option(
+            names = "--command-config",
+            paramLabel = "FILE",
+            description = "Kafka client settings, such as TLS and SASL.")
+    @Nullable
+    Path commandConfig;
+
+    @Option(names = "--link", paramLabel = "NAME", description = "The link. May be left out where there is only one.")
+    @Nullable
+    String link;
+
+    public @Nullable String link() {
+        return link;
+    }
+
+    Remote connect() {
+        return new Remote(bootstrap.list(), commandConfig);
+    }
+}

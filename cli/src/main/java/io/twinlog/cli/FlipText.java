@@ -1,0 +1,112 @@
+package io.twinlog.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.store.Json;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** Presents the report of a flip. */
+final class FlipText {
+    private static final int ROWS = 10;
+
+    private FlipText() {}
+
+    /** A rejoin makes no cuts: its partitions are its suffixes. */
+    static ObjectNode json(FlipReport report) {
+        ObjectNode json = Json.TEXT.valueToTree(report);
+        json.put("kind", report.kind().name().toLowerCase(Locale.ROOT));
+        if (report.kind() == Kind.REJOIN) {
+            json.set("partitions", json.get("suffixes"));
+        }
+        return json;
+    }
+
+    static String of(FlipReport report) {
+        boolean leftAlone = report.kind() == Kind.FAILOVER && !report.dryRun();
+        return headline(report)
+                + details(report)
+                + (leftAlone ? "When the other cluster is back, run 'twinlog rejoin' against it." : "");
+    }
+
+    static String details(FlipReport report) {
+        String were = report.dryRun() ? "would be" : "were";
+        StringBuilder text = new StringBuilder();
+        if (!report.partitions().isEmpty()) {
+            text.append("\nCuts (the first offset of the new generation):\n")
+                    .append(Text.table(
+                            report.partitions(),
+                            ROWS,
+                            cut -> List.of(cut.topic(), cut.partition(), cut.cutOffset()),
+                            "TOPIC",
+                            "PARTITION",
+                            "CUT"));
+        }
+        if (!report.suffixes().isEmpty()) {
+            text.append("\nOffsets that %s moved to quarantine (%s in all):\n"
+                            .formatted(were, Text.number(offsets(report.suffixes()))))
+                    .append(ranges(report.suffixes()));
+        } else if (report.kind() == Kind.REJOIN) {
+            text.append("No records ").append(were).append(" truncated.\n");
+        }
+        if (!report.abortedTransactions().isEmpty()) {
+            text.append("\nOpen transactions that %s aborted:\n".formatted(were))
+                    .append(Text.table(
+                            report.abortedTransactions(),
+                            ROWS,
+                            open -> List.of(open.producerId(), open.topic(), open.partition(), open.firstOffset()),
+                            "PRODUCER",
+                            "TOPIC",
+                            "PARTITION",
+                            "FROM"));
+        }
+        names(text, "Groups that had read past the cut and " + were + " rewound", report.rewoundGroups());
+        names(text, "Partitions that stay closed until they recover", report.pending());
+        if (!report.phaseMs().isEmpty()) {
+            text.append(report.phaseMs().entrySet().stream()
+                    .map(phase -> phase.getKey() + " " + Text.time(phase.getValue()))
+                    .collect(joining(", ", "\nTime: ", ".\n")));
+        }
+        return text.toString();
+    }
+
+    /** The largest first. */
+    static String ranges(List<Suffix> ranges) {
+        return Text.table(
+                ranges.stream()
+                        .sorted(Comparator.comparingLong(range -> range.suffixStart() - range.suffixEnd()))
+                        .toList(),
+                ROWS,
+                range -> List.of(range.topic(), range.partition(), range.suffixStart(), range.suffixEnd()),
+                "TOPIC",
+                "PARTITION",
+                "FROM",
+                "UP TO");
+    }
+
+    static long offsets(List<Suffix> ranges) {
+        return ranges.stream()
+                .mapToLong(range -> range.suffixEnd() - range.suffixStart())
+                .sum();
+    }
+
+    private static String headline(FlipReport report) {
+        return "%s the %s of link '%s' in generation %d.\n"
+                .formatted(
+                        report.dryRun() ? "Dry run, nothing changed: this cluster would be" : "This cluster is",
+                        report.kind() == Kind.REJOIN ? "standby" : "writer",
+                        report.link(),
+                        report.generation());
+    }
+
+    private static void names(StringBuilder text, String label, List<String> names) {
+        if (!names.isEmpty()) {
+            text.append("\n%s: %s.\n".formatted(label, Text.some(names, ROWS)));
+        }
+    }
+}

@@ -1,0 +1,266 @@
+package io.twinlog.cli;
+
+import io.twinlog.core.call.Operator.AcceptDeletion;
+import io.twinlog.core.call.Operator.AlterLink;
+import io.twinlog.core.call.Operator.CreateLink;
+import io.twinlog.core.call.Operator.DeleteLink;
+import io.twinlog.core.call.Operator.DescribeLink;
+import io.twinlog.core.call.Operator.LinkInfo;
+import io.twinlog.core.call.Operator.ListLinks;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.NameFilter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "link",
+        description = "Manage links: named sets of topics and groups that flip together.",
+        footer = "  twinlog link list --bootstrap-server east-1:9092",
+        subcommands = {
+            LinkCommands.Create.class,
+            LinkCommands.ListAll.class,
+            LinkCommands.Describe.class,
+            LinkCommands.Alter.class,
+            LinkCommands.Pause.class,
+            LinkCommands.Resume.class,
+            LinkCommands.AcceptTopicDeletion.class,
+            LinkCommands.Delete.class
+        })
+final class LinkCommands {
+    @Command(
+            name = "create",
+            description = "Link this cluster, which goes on writing, to a standby. The name is 'main' without --link.",
+            footer = {
+                "  twinlog link create --bootstrap-server east-1:9092 --standby west-1:9092 \\",
+                "      --witness https://witness:9470 --topics 'payments.*' --follow-listener CLIENTS"
+            })
+    static final class Create extends ClusterCommand {
+        @Option(
+                names = "--standby",
+                required = true,
+                paramLabel = "HOST:PORT,...",
+                description = "Where this cluster's brokers reach the standby.")
+        Addresses standby;
+
+        @Option(
+                names = "--writer",
+                paramLabel = "HOST:PORT,...",
+                description = "Where the standby's brokers reach this cluster, if not at --bootstrap-server.")
+        @Nullable
+        Addresses writer;
+
+        @Option(names = "--witness", required = true, paramLabel = "URL", description = "The witness.")
+        String witness;
+
+        @Option(
+                names = "--standby-witness",
+                paramLabel = "URL",
+                description = "Where the standby reaches the same witness, if not at --witness.")
+        @Nullable
+        String standbyWitness;
+
+        @Mixin
+        FilterOptions filters;
+
+        @Option(names = "--dry-run", description = "Run every check, and create nothing.")
+        boolean dryRun;
+
+        @Override
+        protected void run(Remote cluster) {
+            LinkInfo info = cluster.order(new CreateLink(
+                    Objects.requireNonNullElse(options.link(), "main"),
+                    standby.list(),
+                    Objects.requireNonNullElse(writer, options.bootstrap).list(),
+                    witness,
+                    Objects.requireNonNullElse(standbyWitness, witness),
+                    filters.topics(NameFilter.ALL),
+                    filters.groups(NameFilter.ALL),
+                    filters.principals(NameFilter.ALL),
+                    filters.followingListeners(List.of()),
+                    dryRun));
+            String last = dryRun
+                    ? "Dry run: every check passed, and nothing was created."
+                    : "Created. 'twinlog status' on the standby shows when it is promotable.";
+            output.result(LinkText.json(info).put("dry_run", dryRun), () -> LinkText.of(info) + last);
+        }
+    }
+
+    @Command(
+            name = "list",
+            description = "List this cluster's links.",
+            footer = "  twinlog link list --bootstrap-server east-1:9092")
+    static final class ListAll extends ClusterCommand {
+        @Override
+        protected void run(Remote cluster) {
+            List<Link> links = cluster.ask(new ListLinks()).links();
+            String table = Text.table(
+                    links,
+                    Integer.MAX_VALUE,
+                    link -> List.of(
+                            link.name(),
+                            link.phase().role() + (link.spec().paused() ? " (paused)" : ""),
+                            link.generation(),
+                            link.spec().peerClusterId(),
+                            LinkText.filter(link.spec().topics())),
+                    "LINK",
+                    "ROLE",
+                    "GENERATION",
+                    "OTHER CLUSTER",
+                    "TOPICS");
+            output.result(
+                    Map.of("links", links.stream().map(LinkText::json).toList()),
+                    () -> links.isEmpty() ? "This cluster has no link; 'twinlog link create' makes one." : table);
+        }
+    }
+
+    /** A command that ends by showing the link as it now is. */
+    abstract static class Showing extends ClusterCommand {
+        abstract LinkInfo act(Remote cluster);
+
+        @Override
+        protected final void run(Remote cluster) {
+            LinkInfo info = act(cluster);
+            output.result(LinkText.json(info), () -> LinkText.of(info));
+        }
+
+        final AlterLink pausing(boolean paused) {
+            return new AlterLink(options.link(), null, null, null, null, null, null, null, null, paused);
+        }
+    }
+
+    @Command(
+            name = "describe",
+            description = "Show a link's settings and the topics that it covers.",
+            footer = "  twinlog link describe --bootstrap-server east-1:9092 --link main")
+    static final class Describe extends Showing {
+        @Override
+        LinkInfo act(Remote cluster) {
+            return cluster.ask(new DescribeLink(options.link()));
+        }
+    }
+
+    @Command(
+            name = "alter",
+            description = "Change a running link. A pattern flag replaces its list, and '' empties it.",
+            footer = {
+                "  twinlog link alter --bootstrap-server east-1:9092 --exclude-topics 'scratch.*'",
+                "  twinlog link alter --bootstrap-server east-1:9092 --throttle 50MB"
+            })
+    static final class Alter extends Showing {
+        @Mixin
+        FilterOptions filters;
+
+        @Option(names = "--peer", paramLabel = "HOST:PORT,...", description = "Where this cluster reaches the other.")
+        @Nullable
+        Addresses peer;
+
+        @Option(names = "--witness", paramLabel = "URL", description = "Where this cluster reaches the witness.")
+        @Nullable
+        String witness;
+
+        @Option(
+                names = "--peer-witness",
+                paramLabel = "URL",
+                description = "Where the other cluster reaches the new witness, if not at --witness.")
+        @Nullable
+        String peerWitness;
+
+        @Option(
+                names = "--throttle",
+                paramLabel = "BYTES",
+                converter = Units.Bytes.class,
+                description = "The most that each broker copies a second while catching up; 0 for no limit.")
+        @Nullable
+        Long throttle;
+
+        @Override
+        LinkInfo act(Remote cluster) {
+            LinkSpec now = cluster.ask(new DescribeLink(options.link())).link().spec();
+            return cluster.order(new AlterLink(
+                    now.name(),
+                    ifChanged(now.topics(), filters.topics(now.topics())),
+                    ifChanged(now.groups(), filters.groups(now.groups())),
+                    ifChanged(now.principals(), filters.principals(now.principals())),
+                    ifChanged(now.followingListeners(), filters.followingListeners(now.followingListeners())),
+                    peer == null ? null : peer.list(),
+                    witness,
+                    peerWitness == null ? witness : peerWitness,
+                    throttle,
+                    null));
+        }
+
+        private static <T> @Nullable T ifChanged(T now, T wanted) {
+            return wanted.equals(now) ? null : wanted;
+        }
+    }
+
+    @Command(
+            name = "pause",
+            description = "Stop mirroring for now. The writer goes on, and the standby falls behind.",
+            footer = "  twinlog link pause --bootstrap-server east-1:9092")
+    static final class Pause extends Showing {
+        @Override
+        LinkInfo act(Remote cluster) {
+            return cluster.order(pausing(true));
+        }
+    }
+
+    @Command(
+            name = "resume",
+            description = "Mirror a paused link again.",
+            footer = "  twinlog link resume --bootstrap-server east-1:9092")
+    static final class Resume extends Showing {
+        @Override
+        LinkInfo act(Remote cluster) {
+            return cluster.order(pausing(false));
+        }
+    }
+
+    @Command(
+            name = "accept-deletion",
+            description = "Drop this standby's copy of a topic that the writer deleted, "
+                    + "and copy the new topic of that name if there is one.",
+            footer = "  twinlog link accept-deletion --bootstrap-server west-1:9092 --topic orders")
+    static final class AcceptTopicDeletion extends ClusterCommand {
+        @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The deleted topic.")
+        String topic;
+
+        @Mixin
+        Confirmation confirmation;
+
+        @Override
+        protected void run(Remote cluster) {
+            confirmation.ask("Destroy the last copy of '" + topic + "'?");
+            cluster.order(new AcceptDeletion(options.link(), topic));
+            output.result(Map.of("deleted", topic), () -> "The old copy of '" + topic + "' is deleted.");
+        }
+    }
+
+    @Command(
+            name = "delete",
+            description = "Remove a link from both clusters. Each keeps its copy of the topics.",
+            footer = "  twinlog link delete --bootstrap-server east-1:9092 --link main")
+    static final class Delete extends ClusterCommand {
+        @Option(
+                names = "--vouch-peer-dead",
+                description = "Remove it here only, on your word that the other cluster will never return.")
+        boolean vouchPeerDead;
+
+        @Mixin
+        Confirmation confirmation;
+
+        @Override
+        protected void run(Remote cluster) {
+            String name = cluster.ask(new DescribeLink(options.link())).link().name();
+            confirmation.ask("Remove link '" + name + "' and end its protection?");
+            cluster.order(new DeleteLink(name, vouchPeerDead));
+            output.result(Map.of("deleted", name), () -> "Link '" + name + "' is deleted.");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.twinlog.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.call.LocalCluster.Topic;
+import io.twinlog.core.call.Operator.LinkInfo;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.store.Json;
+import java.util.List;
+
+/** Presents a link. */
+final class LinkText {
+    private static final int TOPICS = 8;
+
+    private LinkText() {}
+
+    static ObjectNode json(Link link) {
+        ObjectNode json = Json.TEXT.valueToTree(link.spec());
+        return json.put("role", link.phase().role())
+                .put("phase", link.phase().name())
+                .put("generation", link.generation());
+    }
+
+    static ObjectNode json(LinkInfo info) {
+        return json(info.link()).set("matching_topics", Json.TEXT.valueToTree(info.topics()));
+    }
+
+    static String of(LinkInfo info) {
+        LinkSpec spec = info.link().spec();
+        List<String> topics = info.topics().stream().map(Topic::name).sorted().toList();
+        long throttle = spec.throttleBytesPerSecond();
+        return """
+                Link '%s'%s
+                  This cluster:         %s, generation %d
+                  Other cluster:        %s at %s
+                  Witness:              %s
+                  Topics:               %s
+                  Matching now:         %s
+                  Groups:               %s
+                  Principals:           %s
+                  Following listeners:  %s
+                  Catch-up limit:       %s
+                """.formatted(
+                        spec.name(),
+                        spec.paused() ? " (paused)" : "",
+                        info.link().phase().role(),
+                        info.link().generation(),
+                        spec.peerClusterId(),
+                        Text.some(spec.peerBootstrap(), 3),
+                        spec.witness(),
+                        filter(spec.topics()),
+                        topics.isEmpty() ? "none" : Text.some(topics, TOPICS),
+                        filter(spec.groups()),
+                        filter(spec.principals()),
+                        orNone(spec.followingListeners()),
+                        throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker");
+    }
+
+    static String filter(NameFilter filter) {
+        return orNone(filter.include()) + (filter.exclude().isEmpty() ? "" : " except " + orNone(filter.exclude()));
+    }
+
+    private static String orNone(List<String> names) {
+        return names.isEmpty() ? "none" : String.join(" ", names);
+    }
+}

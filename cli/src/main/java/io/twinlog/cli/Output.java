@@ -1,0 +1,34 @@
+package io.twinlog.cli;
+
+import io.twinlog.core.store.Json;
+import java.io.PrintWriter;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Results go to standard output, as text or as one JSON document. Progress goes to standard error. */
+public final class Output {
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec command;
+
+    @Option(names = "--json", description = "Print one JSON document instead of text.")
+    boolean json;
+
+    public boolean json() {
+        return json;
+    }
+
+    public void result(Object value, Supplier<String> text) {
+        out().println(json ? Json.write(value) : Text.printable(text.get().stripTrailing()));
+        out().flush();
+    }
+
+    public void progress(String line) {
+        command.commandLine().getErr().println(Text.printable(line));
+    }
+
+    public PrintWriter out() {
+        return command.commandLine().getOut();
+    }
+}

@@ -1,0 +1,129 @@
+package io.twinlog.cli;
+
+import io.twinlog.client.ClusterClient;
+import io.twinlog.client.Connections;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.KafkaConnection;
+import io.twinlog.client.SettingsFile;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import java.nio.BufferUnderflowException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster as the command line sees it. Its failures are sentences for the operator. */
+public final class Remote implements AutoCloseable {
+    private static final Duration GREETING_LIMIT = Duration.ofSeconds(4);
+    private static final Duration QUESTION_LIMIT = Duration.ofSeconds(20);
+    private static final Duration ORDER_LIMIT = Duration.ofMinutes(2);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final int MOST_GREETINGS = 4;
+
+    private final List<String> bootstrap;
+    private final Map<String, String> settings;
+    private final Connections connections;
+    private final ClusterClient client;
+    private volatile boolean greeted;
+
+    Remote(List<String> bootstrap, @Nullable Path commandConfig) {
+        this.bootstrap = bootstrap;
+        this.settings = commandConfig == null ? Map.of() : SettingsFile.read(commandConfig);
+        this.connections = new Connections(Dialer.of(() -> settings));
+        this.client = new ClusterClient(connections, bootstrap, null);
+    }
+
+    /** Sends a call that changes nothing. */
+    public <R> R ask(Call<R> call) {
+        return send(call, QUESTION_LIMIT, "try again, or look at its brokers' logs.");
+    }
+
+    /** Sends a call that changes something, once. */
+    public <R> R order(Call<R> call) {
+        return send(
+                call, ORDER_LIMIT, "the command may still take effect, so see 'twinlog status' and repeat it if not.");
+    }
+
+    /** Sends a call that may be repeated until it is answered, as it must be while brokers come and go. */
+    <R> R insist(Call<R> call) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return client.call(call, QUESTION_LIMIT);
+            } catch (NoAnswer e) {
+                if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+                    throw noAnswer(
+                            e, "it goes on by itself once it can, and repeating the command shows how far it is.");
+                }
+                Thread.sleep(RETRY_PAUSE.toMillis());
+            }
+        }
+    }
+
+    /** Settings for one of Kafka's own clients of this cluster. */
+    public Map<String, Object> clientSettings() {
+        Map<String, Object> all = new HashMap<>(settings);
+        all.put("bootstrap.servers", String.join(",", bootstrap));
+        return all;
+    }
+
+    public Connections connections() {
+        return connections;
+    }
+
+    @Override
+    public void close() {
+        connections.close();
+    }
+
+    private <R> R send(Call<R> call, Duration limit, String nextStep) {
+        greet();
+        try {
+            return client.call(call, limit);
+        } catch (NoAnswer e) {
+            greeted = false;
+            throw noAnswer(e, nextStep);
+        }
+    }
+
+    /** Finds a broker that answers before anything is sent, so that a wrong address has certainly changed nothing. */
+    void greet() {
+        for (int tried = 1; !greeted; tried++) {
+            try {
+                client.withBroker(GREETING_LIMIT, broker -> connections.with(broker, GREETING_LIMIT, Remote::hello));
+                greeted = true;
+            } catch (NoAnswer e) {
+                if (tried >= Math.min(bootstrap.size(), MOST_GREETINGS)) {
+                    throw new NoAnswer(("No Kafka broker answers at %s (%s); check the address, that the cluster is up,"
+                                    + " and that --command-config matches the listener's security.")
+                            .formatted(Text.some(bootstrap, 3), e.getMessage()));
+                }
+            } catch (KafkaException e) {
+                throw new Refusal("The client settings cannot be used (" + e.getMessage()
+                        + "); correct the file given as --command-config.");
+            }
+        }
+    }
+
+    private static Object hello(KafkaConnection connection) {
+        try {
+            return connection.call(
+                    new DescribeClusterRequest.Builder(new DescribeClusterRequestData()), GREETING_LIMIT);
+        } catch (KafkaException | BufferUnderflowException notKafka) {
+            throw new NoAnswer(connection.endpoint() + " answered in another protocol");
+        }
+    }
+
+    private NoAnswer noAnswer(NoAnswer cause, String nextStep) {
+        return new NoAnswer("The cluster at %s gave no answer (%s); %s"
+                .formatted(Text.some(bootstrap, 3), cause.getMessage(), nextStep));
+    }
+}

@@ -1,0 +1,61 @@
+package io.twinlog.cli;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator.Status;
+import io.twinlog.core.report.LinkStatus;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description = "Show this cluster's view of a link, the worst first.",
+        footer = {
+            "  twinlog status --bootstrap-server west-1:9092 --watch",
+            "  twinlog status --bootstrap-server west-1:9092 --json"
+        })
+final class StatusCommand extends ClusterCommand {
+    private static final String CLEAR_SCREEN = "\033[H\033[J";
+
+    @Option(names = "--watch", description = "Refresh until interrupted. With --json, one document a line.")
+    boolean watch;
+
+    @Option(
+            names = "--interval",
+            defaultValue = "1s",
+            paramLabel = "TIME",
+            description = "The time between refreshes (${DEFAULT-VALUE}).")
+    Duration interval;
+
+    @Override
+    protected void run(Remote cluster) throws InterruptedException {
+        show(cluster.ask(new Status(options.link())));
+        while (watch && !output.out().checkError()) {
+            Thread.sleep(interval.toMillis());
+            try {
+                show(cluster.ask(new Status(options.link())));
+            } catch (NoAnswer | Refusal e) {
+                // The last good screen must not stay up as if it were true.
+                clear();
+                output.result(Map.of("error", Futures.message(e)), () -> Futures.message(e));
+            }
+        }
+    }
+
+    private void show(LinkStatus status) {
+        clear();
+        output.result(status, () -> StatusText.of(status));
+    }
+
+    private void clear() {
+        if (watch && !output.json()) {
+            String time = LocalTime.now().truncatedTo(ChronoUnit.SECONDS).toString();
+            output.out().print((System.console() == null ? "\n" : CLEAR_SCREEN) + time + "  ");
+        }
+    }
+}

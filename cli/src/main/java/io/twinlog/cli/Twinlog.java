@@ -1,0 +1,102 @@
+package io.twinlog.cli;
+
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.store.Json;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point: the list of commands, and how a failure becomes a sentence and an exit status. */
+@Command(
+        name = "twinlog",
+        mixinStandardHelpOptions = true,
+        versionProvider = Twinlog.Version.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        usageHelpWidth = 100,
+        footerHeading = "%nExamples:%n",
+        description =
+                "Keeps a standby Kafka cluster in step with the writer, offset for offset, and flips between them.",
+        footer = {"  twinlog demo", "  twinlog status --bootstrap-server west-1:9092"},
+        subcommands = {
+            LinkCommands.class,
+            StatusCommand.class,
+            CheckCommand.class,
+            FlipCommand.Switchover.class,
+            FlipCommand.Failover.class,
+            FlipCommand.Rejoin.class,
+            ContinueAloneCommand.class,
+            HistoryCommand.class,
+            SandboxCommands.class,
+            CompletionCommand.class,
+        })
+public final class Twinlog {
+    static final int DONE = 0;
+    static final int FAILED = 1;
+    static final int WRONG_USAGE = 2;
+
+    private Twinlog() {}
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    public static CommandLine commandLine() {
+        return new CommandLine(new Twinlog())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Units::duration)
+                .registerConverter(Endpoint.class, Addresses::endpoint)
+                .registerConverter(Addresses.class, Addresses::parse)
+                .setParameterExceptionHandler(Twinlog::wrongUsage)
+                .setExecutionExceptionHandler(
+                        (failure, command, parsed) -> fail(command, parsed.originalArgs(), explain(failure), FAILED));
+    }
+
+    private static int wrongUsage(ParameterException failure, String[] arguments) {
+        CommandLine command = failure.getCommandLine();
+        List<String> similar =
+                failure instanceof UnmatchedArgumentException unmatched ? unmatched.getSuggestions() : List.of();
+        String next = similar.isEmpty()
+                ? "see '" + command.getCommandSpec().qualifiedName() + " --help'."
+                : "did you mean '" + similar.get(0) + "'?";
+        return fail(command, List.of(arguments), failure.getMessage() + "; " + next, WRONG_USAGE);
+    }
+
+    private static String explain(Throwable failure) {
+        Throwable cause = Futures.cause(failure);
+        if (cause instanceof Refusal || cause instanceof NoAnswer) {
+            return Futures.message(cause);
+        }
+        if (cause instanceof UncheckedIOException io) {
+            return "A file could not be used (" + io.getCause() + "); check its path, its permissions and free space.";
+        }
+        cause.printStackTrace();
+        return "Twinlog failed unexpectedly (" + cause + "); please report it with the trace above.";
+    }
+
+    private static int fail(CommandLine command, List<String> arguments, String sentence, int status) {
+        command.getErr().println(Text.printable(sentence));
+        if (arguments.contains("--json")) {
+            command.getOut().println(Json.write(Map.of("error", sentence)));
+        }
+        return status;
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Twinlog " + Twinlog.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

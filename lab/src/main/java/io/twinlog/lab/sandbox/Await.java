@@ -1,0 +1,37 @@
+package io.twinlog.lab.sandbox;
+
+import io.twinlog.core.Refusal;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Waiting by polling. */
+public final class Await {
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    private Await() {}
+
+    /** Returns once the condition holds, or refuses with the given sentence at the limit. */
+    public static void until(Duration limit, BooleanSupplier condition, Supplier<String> failure) {
+        if (!within(limit, condition)) {
+            throw new Refusal(failure.get());
+        }
+    }
+
+    /** Whether the condition came to hold before the limit. */
+    public static boolean within(Duration limit, BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > limit.toNanos()) {
+                return false;
+            }
+            try {
+                Thread.sleep(POLL.toMillis());
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new Refusal("The wait was interrupted; run the command again.");
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,91 @@
+package io.twinlog.lab.sandbox;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The {@code server.properties} of a sandbox node. */
+final class KafkaSettings {
+    /** Many brokers share one machine, so each gets few threads and small buffers and indexes. */
+    private static final Map<String, String> MODEST = Map.of(
+            "num.network.threads", "2",
+            "num.io.threads", "4",
+            "background.threads", "4",
+            "log.index.size.max.bytes", "262144",
+            "log.cleaner.dedupe.buffer.size", "16777216",
+            "group.coordinator.threads", "2",
+            "group.initial.rebalance.delay.ms", "0",
+            "socket.send.buffer.bytes", "-1",
+            "socket.receive.buffer.bytes", "-1",
+            "broker.heartbeat.interval.ms", "500");
+
+    private KafkaSettings() {}
+
+    static Map<String, String> of(Node node, Cluster cluster, SandboxOptions options) {
+        Map<String, String> settings = new TreeMap<>(MODEST);
+        settings.put("node.id", String.valueOf(node.id()));
+        settings.put("process.roles", roles(node));
+        settings.put("log.dirs", String.join(",", node.logDirs()));
+        settings.putAll(network(node, cluster));
+        settings.putAll(replication(options));
+        settings.putAll(options.settings);
+        settings.putAll(options.clusterSettings.getOrDefault(cluster.name(), Map.of()));
+        return settings;
+    }
+
+    private static String roles(Node node) {
+        if (!node.hasBroker()) {
+            return "controller";
+        }
+        return node.hasController() ? "broker,controller" : "broker";
+    }
+
+    private static Map<String, String> network(Node node, Cluster cluster) {
+        Map<String, String> settings = new TreeMap<>();
+        settings.put(
+                "controller.quorum.voters",
+                cluster.controllers().stream()
+                        .map(voter -> voter.id() + "@" + voter.address(Node.CONTROLLER))
+                        .collect(joining(",")));
+        settings.put("controller.listener.names", Node.CONTROLLER);
+        settings.put(
+                "listener.security.protocol.map",
+                Node.BROKER_LISTENERS.stream()
+                        .map(listener -> listener + ":PLAINTEXT")
+                        .collect(joining(",", "CONTROLLER:PLAINTEXT,", "")));
+        settings.put("listeners", listeners(node, node::address));
+        if (node.hasBroker()) {
+            settings.put("inter.broker.listener.name", Node.INTERNAL);
+            settings.put(
+                    "advertised.listeners",
+                    listeners(node, name -> node.address(name.equals(Node.PEER) ? Node.RELAY : name)));
+        }
+        return settings;
+    }
+
+    private static String listeners(Node node, Function<String, String> address) {
+        return node.ports().keySet().stream()
+                .filter(name -> !name.equals(Node.RELAY))
+                .map(name -> name + "://" + address.apply(name))
+                .collect(joining(","));
+    }
+
+    private static Map<String, String> replication(SandboxOptions options) {
+        String replicas = String.valueOf(Math.min(3, options.brokers));
+        String inSync = options.brokers >= 3 ? "2" : "1";
+        String partitions = String.valueOf(options.internalPartitions);
+        return Map.of(
+                "default.replication.factor", replicas,
+                "min.insync.replicas", inSync,
+                "offsets.topic.replication.factor", replicas,
+                "offsets.topic.num.partitions", partitions,
+                "transaction.state.log.replication.factor", replicas,
+                "transaction.state.log.min.isr", inSync,
+                "transaction.state.log.num.partitions", partitions,
+                "share.coordinator.state.topic.replication.factor", replicas,
+                "share.coordinator.state.topic.min.isr", inSync,
+                "share.coordinator.state.topic.num.partitions", partitions);
+    }
+}

@@ -1,0 +1,155 @@
+package io.twinlog.lab.sandbox;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.lab.sandbox.relay.Relay;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+
+/** Writes each process's files and knows its command line. */
+final class Launcher {
+    /** For processes whose start matters more than their speed. */
+    static final List<String> SHORT_LIVED = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+
+    private static final List<String> SHARING_A_MACHINE = List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=20",
+            "-XX:ParallelGCThreads=4",
+            "-XX:CICompilerCount=2",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-Xms128m");
+
+    private static final String LOGGING = """
+      rootLogger.level=INFO
+      rootLogger.appenderRef.out.ref=out
+      appender.out.type=Console
+      appender.out.name=out
+      appender.out.layout.type=PatternLayout
+      appender.out.layout.pattern=[%d] %p %m (%c)%n
+      logger.states.name=state.change.logger
+      logger.states.level=WARN
+      logger.settings.name=org.apache.kafka.common.config
+      logger.settings.level=WARN
+      """;
+
+    private final Path dir;
+    private final SandboxOptions options;
+    private final Installation release;
+
+    Launcher(Path dir, SandboxOptions options) {
+        this.dir = dir;
+        this.options = options;
+        this.release = new Installation(dir.resolve("release"));
+    }
+
+    Installation release() {
+        return release;
+    }
+
+    Path clientSettings() {
+        return release.home().resolve("client.properties");
+    }
+
+    void install(Installation from) {
+        from.copyTo(release.home());
+        Disk.write(logging(), LOGGING);
+        Disk.writeSettings(clientSettings(), options.clientSettings);
+    }
+
+    void configure(Node node, Cluster cluster) {
+        Disk.writeSettings(kafkaSettings(node), KafkaSettings.of(node, cluster, options));
+        useAgent(node, options.agent);
+    }
+
+    /** A node loads the agent if it has the agent's settings file. */
+    void useAgent(Node node, boolean agent) {
+        if (agent) {
+            Disk.writeSettings(agentSettings(node), options.agentSettings);
+        } else {
+            Disk.deleteTree(agentSettings(node));
+        }
+    }
+
+    /** Formats a new or wiped node. Only controllers need Kafka's tool, which costs a JVM. */
+    void format(Node node, Cluster cluster) {
+        if (Files.exists(Path.of(node.logDir(), "meta.properties"))) {
+            return;
+        }
+        if (node.hasController()) {
+            formatController(node, cluster);
+            return;
+        }
+        for (String logDir : node.logDirs()) {
+            Disk.writeSettings(
+                    Path.of(logDir, "meta.properties"),
+                    Map.of(
+                            "version", "1",
+                            "cluster.id", cluster.clusterId(),
+                            "node.id", String.valueOf(node.id()),
+                            "directory.id", Uuid.randomUuid().toString()));
+        }
+    }
+
+    long launchKafka(Node node) {
+        List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
+        arguments.add("-Xmx" + options.heap);
+        if (Files.exists(agentSettings(node))) {
+            arguments.add("-javaagent:" + release.agentJar() + "=" + agentSettings(node));
+        }
+        arguments.addAll(options.jvmOptions);
+        arguments.addAll(kafka(node, "kafka.Kafka", kafkaSettings(node).toString()));
+        return node.process().launch(arguments, options.detached);
+    }
+
+    void launchRelay(JavaProcess relay) {
+        List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
+        arguments.addAll(List.of("-Xmx1g", "-cp", release.classPath(), Relay.class.getName()));
+        arguments.add(String.valueOf(relay.port()));
+        relay.launch(arguments, options.detached);
+    }
+
+    void launchWitness(JavaProcess witness) {
+        Path settings = Disk.writeSettings(witness.dir().resolve("witness.properties"), options.witnessSettings);
+        List<String> arguments = new ArrayList<>(SHORT_LIVED);
+        arguments.add("-Xmx128m");
+        arguments.addAll(release.commandLine());
+        arguments.addAll(List.of("witness", "--listen", Ports.address(witness.port())));
+        arguments.addAll(List.of("--config", settings.toString()));
+        witness.launch(arguments, options.detached);
+    }
+
+    private void formatController(Node node, Cluster cluster) {
+        List<String> command = new ArrayList<>(List.of(JavaProcess.java()));
+        command.addAll(SHORT_LIVED);
+        command.addAll(kafka(node, "kafka.tools.StorageTool", "format"));
+        command.add("--cluster-id=" + cluster.clusterId());
+        command.add("--config=" + kafkaSettings(node));
+        Path output = Path.of(node.dir(), "format.log");
+        ProcessBuilder tool =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
+        if (Disk.io(tool::start).onExit().join().exitValue() != 0) {
+            throw new Refusal("Kafka could not format " + node.name() + "; see " + output + ".");
+        }
+    }
+
+    private List<String> kafka(Node node, String mainClass, String argument) {
+        String libs = options.kafkaLibs.getOrDefault(
+                node.cluster(), release.kafkaLibs().toString());
+        return List.of("-Dlog4j2.configurationFile=" + logging(), "-cp", libs + "/*", mainClass, argument);
+    }
+
+    private Path logging() {
+        return release.home().resolve("log4j2.properties");
+    }
+
+    private static Path kafkaSettings(Node node) {
+        return Path.of(node.dir(), "server.properties");
+    }
+
+    private static Path agentSettings(Node node) {
+        return Path.of(node.dir(), "twinlog.properties");
+    }
+}

@@ -1,0 +1,311 @@
+package io.twinlog.lab.sandbox;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.store.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * Two real Kafka clusters and a witness on loopback, each node a process with its own folder, and
+ * the faults that can befall them. A target is {@code east}, {@code west}, {@code witness} or one
+ * node, such as {@code west/201}.
+ */
+public final class Sandbox implements AutoCloseable {
+    public static final String EAST = "east";
+    public static final String WEST = "west";
+    public static final String WITNESS = "witness";
+    public static final String LINK = "main";
+
+    private static final Duration PROMOTABLE_LIMIT = Duration.ofMinutes(2);
+
+    /** All that a sandbox puts in its folder, and so all that it may delete. */
+    private static final List<String> CONTENTS = List.of(EAST, WEST, WITNESS, "relay", "release", Layout.FILE);
+
+    private final Path dir;
+    private final Processes processes;
+
+    private Sandbox(Path dir, Layout layout) {
+        this.dir = dir;
+        this.processes = new Processes(dir, layout);
+    }
+
+    /**
+     * Starts a sandbox, in place of any stopped one in the folder. With a link, {@code east} writes
+     * and this returns when {@code west} is promotable.
+     */
+    public static Sandbox up(Path folder, SandboxOptions options) {
+        Installation release = Installation.find();
+        Path dir = vacate(folder);
+        int count = Layout.portsNeeded(options);
+        try (Ports ports = options.basePort == 0 ? Ports.claimAny(count) : Ports.claim(options.basePort, count)) {
+            Sandbox sandbox = new Sandbox(dir, Layout.plan(dir, options, ports.base()));
+            try {
+                sandbox.processes.startAll(release);
+                if (options.link) {
+                    sandbox.link();
+                }
+                sandbox.processes.started();
+                return sandbox;
+            } catch (RuntimeException e) {
+                sandbox.down();
+                throw e;
+            }
+        }
+    }
+
+    /** Takes hold of a sandbox that another process started. */
+    public static Sandbox open(Path folder) {
+        Layout layout = Layout.read(folder);
+        return new Sandbox(Disk.io(folder::toRealPath), layout);
+    }
+
+    public static String other(String cluster) {
+        return cluster.equals(EAST) ? WEST : EAST;
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    public Cluster cluster(String name) {
+        return processes.cluster(name);
+    }
+
+    public Cluster east() {
+        return cluster(EAST);
+    }
+
+    public Cluster west() {
+        return cluster(WEST);
+    }
+
+    /** The bootstrap addresses for applications: both clusters' following listeners. */
+    public String clients() {
+        return processes.layout().clients();
+    }
+
+    /** The witness's own URL. Each cluster has a way to it through the relay instead. */
+    public String witnessUrl() {
+        return processes.layout().witness();
+    }
+
+    /** A fresh, changeable map of settings for a Kafka client of this sandbox. */
+    public Map<String, Object> clientSettings(String bootstrapServers) {
+        Map<String, Object> settings = new HashMap<>(processes.layout().options().clientSettings);
+        settings.put("bootstrap.servers", bootstrapServers);
+        return settings;
+    }
+
+    /** What {@code sandbox.json} holds. */
+    public JsonNode json() {
+        return Json.TEXT.valueToTree(processes.layout());
+    }
+
+    /** The sandbox's own copy of the release. */
+    public Installation release() {
+        return processes.launcher().release();
+    }
+
+    /** Runs a command against a cluster with {@code --json}, and returns however it ends. */
+    public CommandRun run(String cluster, String... arguments) {
+        List<String> all = new ArrayList<>(List.of(arguments));
+        all.addAll(List.of("--json", "--bootstrap-server", cluster(cluster).direct()));
+        all.addAll(List.of(
+                "--command-config", processes.launcher().clientSettings().toString()));
+        return CommandRun.of(release(), all);
+    }
+
+    /** Runs a command that must succeed against a cluster, and returns its JSON. */
+    public JsonNode twinlog(String cluster, String... arguments) {
+        return run(cluster, arguments).orThrow().json();
+    }
+
+    /** Links all topics as {@code main}, east writing, and waits until west is promotable. */
+    public void link(String... moreArguments) {
+        processes.of(WITNESS).forEach(JavaProcess::awaitServing);
+        createLink(LINK, EAST, concat(List.of("--follow-listener", Node.CLIENTS), moreArguments));
+        awaitPromotable(WEST);
+    }
+
+    /** Runs {@code link create} with this sandbox's addresses filled in. */
+    public JsonNode createLink(String name, String writer, String... moreArguments) {
+        String standby = other(writer);
+        List<String> arguments = List.of(
+                "link",
+                "create",
+                "--link=" + name,
+                "--standby=" + cluster(standby).peer(),
+                "--writer=" + cluster(writer).peer(),
+                "--witness=" + cluster(writer).witnessUrl(),
+                "--standby-witness=" + cluster(standby).witnessUrl());
+        return twinlog(writer, concat(arguments, moreArguments));
+    }
+
+    public void awaitPromotable(String cluster) {
+        Await.until(
+                PROMOTABLE_LIMIT,
+                () -> run(cluster, "status", "--link", LINK)
+                        .json()
+                        .path("promotable")
+                        .asBoolean(),
+                () -> "%s did not become promotable; see the logs under %s. Its status: %s"
+                        .formatted(
+                                cluster,
+                                dir,
+                                run(cluster, "status", "--link", LINK).json()));
+    }
+
+    /** Ends the target's processes at once, as a crash does. */
+    public void kill(String target) {
+        processes.end("KILL", target);
+    }
+
+    /** Shuts the target down in Kafka's orderly way. */
+    public void stop(String target) {
+        processes.end("TERM", target);
+    }
+
+    /** Starts what is not running of the target, and waits until it serves. */
+    public void start(String target) {
+        launch(target);
+        processes.of(target).forEach(JavaProcess::awaitServing);
+    }
+
+    /** Like {@link #start}, without the wait. */
+    public void launch(String target) {
+        processes.launch(target);
+    }
+
+    /** Freezes the target's processes. Their sockets stay open and say nothing. */
+    public void pause(String target) {
+        JavaProcess.signal("STOP", processes.of(target));
+    }
+
+    public void resume(String target) {
+        JavaProcess.signal("CONT", processes.of(target));
+    }
+
+    /** Silently drops the target's traffic with the other sites. Local clients still reach it. */
+    public void isolate(String target) {
+        if (target.contains("/")) {
+            processes.relay().isolateNode(target, pid(target).orElse(0));
+        } else {
+            processes.relay().isolateSite(site(target));
+        }
+    }
+
+    /** Makes the target silent for everyone, clients too. Undone by resume and heal. */
+    public void silence(String target) {
+        isolate(target);
+        pause(target);
+    }
+
+    /** Silently drops what one site sends to another. The way back stays open. */
+    public void cut(String fromSite, String toSite) {
+        processes.relay().cut(site(fromSite), site(toSite));
+    }
+
+    /** Limits the line between two sites, each way. */
+    public void slow(String site, String otherSite, long bytesPerSecond) {
+        processes.relay().limit(site(site), site(otherSite), bytesPerSecond);
+        processes.relay().limit(otherSite, site, bytesPerSecond);
+    }
+
+    public void roundTrip(String site, String otherSite, Duration roundTrip) {
+        processes.roundTrip(site(site), site(otherSite), roundTrip);
+    }
+
+    /** Ends the target's isolation, and the cuts and limits of its lines. */
+    public void heal(String target) {
+        processes.of(target);
+        processes.relay().heal(target);
+    }
+
+    /** Kills the target and empties its disks. It comes back with {@link #start}. */
+    public void wipe(String target) {
+        kill(target);
+        processes.nodes(target).stream()
+                .flatMap(node -> node.logDirs().stream())
+                .forEach(logDir -> Disk.deleteTree(Path.of(logDir)));
+    }
+
+    /** Starts one more broker, with no partitions, and waits until it serves. */
+    public Node addBroker(String cluster) {
+        Node broker = processes.addBroker(cluster(cluster));
+        start(broker.name());
+        return broker;
+    }
+
+    /** Chooses whether the target's nodes load the agent from their next start on. */
+    public void useAgent(String target, boolean agent) {
+        for (Node node : processes.nodes(target)) {
+            processes.launcher().useAgent(node, agent);
+        }
+    }
+
+    /** Whether all the target's processes exist, paused or not. */
+    public boolean isRunning(String target) {
+        return processes.of(target).stream().allMatch(JavaProcess::isRunning);
+    }
+
+    /** The process of one node or of the witness, if it runs. */
+    public OptionalLong pid(String target) {
+        return processes.of(target).get(0).handle().stream()
+                .mapToLong(ProcessHandle::pid)
+                .findAny();
+    }
+
+    /** Stops every process, and leaves their files and logs. */
+    public void down() {
+        processes.endAll();
+    }
+
+    /** Stops every process, and removes what the sandbox wrote. */
+    public void delete() {
+        down();
+        CONTENTS.forEach(name -> Disk.deleteTree(dir.resolve(name)));
+        // This fails, as it should, if the folder holds anything else.
+        dir.toFile().delete();
+    }
+
+    @Override
+    public void close() {
+        down();
+    }
+
+    private static Path vacate(Path folder) {
+        if (Files.exists(folder.resolve(Layout.FILE))) {
+            Sandbox old = open(folder);
+            if (old.processes.all().stream().anyMatch(JavaProcess::isRunning)) {
+                throw new Refusal("A sandbox is running in %s; stop it with 'twinlog sandbox down --dir %s'."
+                        .formatted(folder, folder));
+            }
+            old.delete();
+        }
+        for (String name : CONTENTS) {
+            if (Files.exists(folder.resolve(name))) {
+                throw new Refusal(folder.resolve(name) + " is in the way; choose an empty folder.");
+            }
+        }
+        return Disk.io(() -> Files.createDirectories(folder).toRealPath());
+    }
+
+    private static String site(String name) {
+        if (!List.of(EAST, WEST, WITNESS).contains(name)) {
+            throw new Refusal("The sandbox has no site '" + name + "'; choose east, west or witness.");
+        }
+        return name;
+    }
+
+    private static String[] concat(List<String> first, String... rest) {
+        return Stream.concat(first.stream(), Stream.of(rest)).toArray(String[]::new);
+    }
+}

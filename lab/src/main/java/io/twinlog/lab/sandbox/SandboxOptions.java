@@ -1,0 +1,155 @@
+package io.twinlog.lab.sandbox;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import io.twinlog.core.Refusal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What kind of sandbox to start. The defaults give a small linked pair on free ports. */
+@JsonAutoDetect(fieldVisibility = Visibility.ANY)
+public final class SandboxOptions {
+    int brokers = 3;
+    int controllers = 1;
+    int basePort;
+    int rttMs;
+    int logDirs = 1;
+    int internalPartitions = 6;
+    String heap = "768m";
+    boolean link = true;
+    boolean agent = true;
+    boolean sameNodeIds;
+    boolean combined;
+    boolean detached;
+    final Map<String, String> settings = new TreeMap<>();
+    final Map<String, Map<String, String>> clusterSettings = new TreeMap<>();
+    final Map<String, String> agentSettings = new TreeMap<>();
+    final Map<String, String> clientSettings = new TreeMap<>();
+    final Map<String, String> witnessSettings = new TreeMap<>();
+    final Map<String, String> kafkaLibs = new TreeMap<>();
+    final List<String> jvmOptions = new ArrayList<>();
+
+    public SandboxOptions brokers(int perCluster) {
+        brokers = within(perCluster, 1, 64, "brokers");
+        return this;
+    }
+
+    public SandboxOptions controllers(int perCluster) {
+        controllers = within(perCluster, 1, 7, "controllers");
+        return this;
+    }
+
+    /** Uses consecutive ports from here. Without it a free range is chosen. */
+    public SandboxOptions basePort(int port) {
+        basePort = within(port, 1024, 65_000, "the base port");
+        return this;
+    }
+
+    /** The round trip between any two of the three sites. */
+    public SandboxOptions rttMs(int milliseconds) {
+        rttMs = within(milliseconds, 0, 10_000, "the round trip in milliseconds");
+        return this;
+    }
+
+    public SandboxOptions logDirs(int perBroker) {
+        logDirs = within(perBroker, 1, 16, "log directories");
+        return this;
+    }
+
+    /** Partitions of Kafka's offsets and transactions topics, on both clusters. */
+    public SandboxOptions internalPartitions(int count) {
+        internalPartitions = within(count, 1, 1000, "internal partitions");
+        return this;
+    }
+
+    /** A broker's largest heap, such as {@code 2g}. */
+    public SandboxOptions heap(String size) {
+        if (!size.matches("[1-9][0-9]*[mMgG]")) {
+            throw new Refusal("'" + size + "' is not a heap size; give one such as 768m or 2g.");
+        }
+        heap = size;
+        return this;
+    }
+
+    public SandboxOptions withoutLink() {
+        link = false;
+        return this;
+    }
+
+    /** Stock Kafka, and so no link. */
+    public SandboxOptions withoutAgent() {
+        agent = false;
+        return withoutLink();
+    }
+
+    /** Numbers west's nodes like east's. */
+    public SandboxOptions sameNodeIds() {
+        sameNodeIds = true;
+        return this;
+    }
+
+    /** Runs the controllers inside the first brokers. */
+    public SandboxOptions combined() {
+        combined = true;
+        return this;
+    }
+
+    /** Lets the sandbox outlive this process. */
+    public SandboxOptions detached() {
+        detached = true;
+        return this;
+    }
+
+    /** A Kafka setting for every broker and controller. */
+    public SandboxOptions setting(String name, String value) {
+        settings.put(name, value);
+        return this;
+    }
+
+    /** A Kafka setting for the nodes of one cluster. */
+    public SandboxOptions setting(String cluster, String name, String value) {
+        clusterSettings.computeIfAbsent(cluster, unused -> new TreeMap<>()).put(name, value);
+        return this;
+    }
+
+    /** A line of the agent's settings file on every node. */
+    public SandboxOptions agentSetting(String name, String value) {
+        agentSettings.put(name, value);
+        return this;
+    }
+
+    /** A Kafka client setting for the commands and clients that the sandbox runs. */
+    public SandboxOptions clientSetting(String name, String value) {
+        clientSettings.put(name, value);
+        return this;
+    }
+
+    /** A TLS setting of the witness. With any, it serves HTTPS. */
+    public SandboxOptions witnessSetting(String name, String value) {
+        witnessSettings.put(name, value);
+        return this;
+    }
+
+    /** Runs one cluster on the Kafka jars in a folder, such as another release's {@code libs}. */
+    public SandboxOptions kafkaLibs(String cluster, Path folder) {
+        kafkaLibs.put(cluster, folder.toAbsolutePath().toString());
+        return this;
+    }
+
+    /** An option for the JVM of every broker and controller. */
+    public SandboxOptions jvmOption(String option) {
+        jvmOptions.add(option);
+        return this;
+    }
+
+    private static int within(int value, int least, int most, String what) {
+        if (value < least || value > most) {
+            throw new Refusal(
+                    "A sandbox cannot have %d for %s; choose from %d to %d.".formatted(value, what, least, most));
+        }
+        return value;
+    }
+}

@@ -1,0 +1,4 @@
+package io.twinlog.lab.sandbox.relay;
+
+/** Connections made at site {@code from} to the process {@code node} at site {@code to}. */
+record Route(String from, String to, String node, int targetPort) {}
