@@ -35,12 +35,11 @@ final class Launcher {
       logger.settings.level=WARN
       """;
 
-    private final Path dir;
     private final SandboxOptions options;
     private final Installation release;
 
     Launcher(Path dir, SandboxOptions options) {
-        this.dir = dir;
+
         this.options = options;
         this.release = new Installation(dir.resolve("release"));
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One Kafka process of a sandbox.
@@ -35,8 +36,12 @@ public record Node(String cluster, int id, String dir, List<String> logDirs, Map
         return process().output();
     }
 
+    public int port(String listener) {
+        return Objects.requireNonNull(ports.get(listener), () -> name() + " has no listener " + listener);
+    }
+
     public String address(String listener) {
-        return Ports.address(ports.get(listener));
+        return Ports.address(port(listener));
     }
 
     public boolean hasBroker() {
@@ -49,6 +54,6 @@ public record Node(String cluster, int id, String dir, List<String> logDirs, Map
 
     /** Kafka opens a broker's listeners only once it is unfenced, so an open port means ready. */
     JavaProcess process() {
-        return new JavaProcess(name(), Path.of(dir), ports.get(hasBroker() ? DIRECT : CONTROLLER));
+        return new JavaProcess(name(), Path.of(dir), port(hasBroker() ? DIRECT : CONTROLLER));
     }
 }

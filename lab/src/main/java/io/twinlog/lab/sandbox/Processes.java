@@ -158,11 +158,11 @@ final class Processes {
 
     private void wire(Node broker) {
         relay().route(
-                        broker.ports().get(Node.RELAY),
+                        broker.port(Node.RELAY),
                         Sandbox.other(broker.cluster()),
                         broker.cluster(),
                         broker.name(),
-                        broker.ports().get(Node.PEER));
+                        broker.port(Node.PEER));
     }
 
     private static void end(String signal, List<JavaProcess> processes) {
