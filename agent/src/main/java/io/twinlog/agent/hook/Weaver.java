@@ -29,18 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Weaves the hooks into Kafka's classes as they load. A hook that does not fit stops the node. */
 public final class Weaver implements ClassFileTransformer {
-    private final ClassFileLocator files = ClassFileLocator.ForClassLoader.ofSystemLoader();
+    private final KafkaRelease files = KafkaRelease.onClassPath();
     private final TypePool types = TypePool.Default.WithLazyResolution.of(files);
     private final Map<String, List<Hook>> hooks =
-            Arrays.stream(Hook.values()).collect(Collectors.groupingBy(hook -> hook.target.replace('.', '/')));
+            Arrays.stream(Hook.values()).collect(Collectors.groupingBy(this::target));
 
     private Weaver() {}
 
     public static void install(Instrumentation instrumentation) {
         Weaver weaver = new Weaver();
-        for (Hook hook : Hook.values()) {
-            weaver.checkFits(hook);
-        }
+        weaver.checkFit();
         instrumentation.addTransformer(weaver);
         for (Class<?> loaded : instrumentation.getAllLoadedClasses()) {
             if (weaver.hooks.containsKey(loaded.getName().replace('.', '/'))) {
@@ -50,15 +48,51 @@ public final class Weaver implements ClassFileTransformer {
         }
     }
 
-    private void checkFits(Hook hook) {
-        TypePool.Resolution target = types.describe(hook.target);
-        int matches = target.isResolved()
-                ? target.resolve().getDeclaredMethods().filter(method(hook)).size()
-                : 0;
-        if (matches != 1) {
-            throw new Refusal("The hook " + hook + " found " + matches + " methods " + hook.target + "." + hook.method
-                    + " in this Kafka; use a Kafka version that this Twinlog release supports.");
+    /** Checks the Kafka on the class path without running it, and lists all that does not fit. */
+    public static void main(String[] arguments) {
+        try {
+            Weaver weaver = new Weaver();
+            weaver.misfits().forEach(System.err::println);
+            weaver.checkFit();
+            for (String target : weaver.hooks.keySet()) {
+                weaver.weave(
+                        target, weaver.files.locate(target.replace('/', '.')).resolve());
+            }
+            System.out.println(weaver.files.version());
+        } catch (RuntimeException | java.io.IOException e) {
+            System.out.println(e.getMessage());
+            System.exit(1);
         }
+    }
+
+    private String target(Hook hook) {
+        return files.nameOf(hook.target.replace('.', '/'));
+    }
+
+    private void checkFit() {
+        List<String> misfits = misfits();
+        if (!misfits.isEmpty()) {
+            throw new Refusal("Kafka " + files.version() + " differs from what this Twinlog release expects in "
+                    + misfits.size() + " places, first " + misfits.get(0)
+                    + "; use a Kafka release that it supports, or upgrade Twinlog.");
+        }
+    }
+
+    private List<String> misfits() {
+        List<String> misfits = new java.util.ArrayList<>();
+        for (Hook hook : Hook.values()) {
+            TypePool.Resolution target = types.describe(target(hook).replace('/', '.'));
+            if (!target.isResolved()
+                    || target.resolve()
+                                    .getDeclaredMethods()
+                                    .filter(method(hook))
+                                    .size()
+                            != 1) {
+                misfits.add("the hook on " + hook.target + "." + hook.method);
+            }
+        }
+        misfits.addAll(Linkage.missingIn(files));
+        return misfits;
     }
 
     private static ElementMatcher.Junction<MethodDescription> method(Hook hook) {
@@ -68,26 +102,23 @@ public final class Weaver implements ClassFileTransformer {
     @Override
     public byte @Nullable [] transform(
             ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] original) {
-        List<Hook> matching = name == null ? null : hooks.get(name);
-        if (matching == null) {
-            return null;
-        }
         try {
-            return weave(name.replace('/', '.'), original, matching);
+            return name == null ? null : hooks.containsKey(name) ? weave(name, original) : files.adapt(name, original);
         } catch (RuntimeException | LinkageError e) {
             // The JVM would swallow the failure and load the class without its hooks.
             throw Agent.halt(e);
         }
     }
 
-    private byte[] weave(String name, byte[] original, List<Hook> matching) {
+    private byte[] weave(String target, byte[] original) {
+        String name = target.replace('/', '.');
         DynamicType.Builder<?> builder = new ByteBuddy()
                 .with(TypeValidation.DISABLED)
                 .with(Implementation.Context.Disabled.Factory.INSTANCE)
                 .with(InstrumentedType.Factory.Default.FROZEN)
                 .with(MethodGraph.Compiler.ForDeclaredMethods.INSTANCE)
                 .decorate(types.describe(name).resolve(), ClassFileLocator.Simple.of(name, original));
-        for (Hook hook : matching) {
+        for (Hook hook : hooks.getOrDefault(target, List.of())) {
             builder = builder.visit(
                     Advice.to(types.describe(hook.advice).resolve(), files).on(method(hook)));
         }
