@@ -13,6 +13,7 @@ final class Components {
         all.add(new io.twinlog.agent.records.RecordKeeper(broker));
 
         // Leases and flips.
+        all.add(new io.twinlog.agent.protocol.Protocol(broker));
 
         // Following clients, the fence and producers.
 

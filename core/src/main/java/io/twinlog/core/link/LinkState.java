@@ -1,15 +1,47 @@
 package io.twinlog.core.link;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * One cluster's durable place in a link.
+ * One cluster's durable place in a link. Only {@code Transitions} changes it.
  *
  * @param version raised at each change of the link; the token of compare-and-set, and of every step
  * @param generation the generation that is being written, or was last
+ * @param term counts, within a generation, each time the writer takes something back: its brokers' right to write, or
+ *     the standby's right to be promoted. The standby holds the highest that it has heard of.
+ * @param order the flip under way
+ * @param change what the writer has yet to agree with the standby
  */
-public record LinkState(long version, Phase phase, int generation) {
+public record LinkState(
+        long version,
+        Phase phase,
+        int generation,
+        int term,
+        Arming arming,
+        Agreement agreement,
+        @Nullable Order order,
+        @Nullable Change change) {
+    /** A link at rest. */
+    public LinkState(long version, Phase phase, int generation) {
+        this(version, phase, generation, 0, Arming.ARMED, new Agreement(0, 0, ""), null, null);
+    }
 
     /** The band of this cluster's leader epochs. A standby waits in the band that it would write next. */
     public int localBand() {
         return phase.writerSide() ? generation : generation + 1;
+    }
+
+    /** The ticket that leases must now show. From PROMOTING on, the old generation's are sealed. */
+    public Ticket ticket() {
+        return phase == Phase.PROMOTING ? new Ticket(generation + 1, 0) : new Ticket(generation, term);
+    }
+
+    public boolean promotable() {
+        return phase == Phase.FOLLOWING && arming == Arming.ARMED;
+    }
+
+    /** Whether this cluster is the writer, as far as it knows, though it may be pausing for a switchover. */
+    public boolean inOffice() {
+        return phase.writerSide() && phase != Phase.DEPOSED;
     }
 }

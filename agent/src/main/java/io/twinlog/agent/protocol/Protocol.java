@@ -1,0 +1,79 @@
+package io.twinlog.agent.protocol;
+
+import java.util.function.BiFunction;
+import io.twinlog.core.call.Call;
+import java.util.concurrent.CompletableFuture;
+import io.twinlog.core.flip.Driver;
+import java.time.Duration;
+import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.lease.LeaseKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.twinlog.core.Refusal;
+import java.util.UUID;
+import io.twinlog.witness.WitnessClient;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.CallServer;
+import io.twinlog.agent.call.WitnessTransport;
+
+/** Runs the leases and the link driver in a broker. */
+public final class Protocol implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(Protocol.class);
+    private static final Duration RELOAD_EVERY = Duration.ofSeconds(2);
+
+    private final Broker broker;
+    private final WitnessClient witness = new WitnessClient(() -> Agent.settings().witness());
+    private final LeaseKeeper leases;
+    private final Driver driver;
+
+    /** Leases have a thread of their own, so that no work of the driver can delay one. */
+    public Protocol(Broker broker) {
+        this.broker = broker;
+        leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
+        driver = new Driver(
+                broker.network(), broker.threads().loop("driver"), broker, new HistoryArchive(broker), UUID::randomUUID);
+        broker.provide(WitnessTransport.class, witness::call);
+        broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
+        broker.calls().serveAsync(LeaseCalls.AskStandby.class, Access.NODE, (ask, caller) -> leases.grant(ask));
+        driver.serveOn(this::serve);
+    }
+
+    @Override
+    public void start() {
+        leases.start();
+        driver.start();
+        broker.threads().repeat("witness-tls", RELOAD_EVERY, this::reloadCertificates);
+    }
+
+    /** Kafka can take seconds over the leaders, and the protocol need not wait for that. */
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        leases.metadataChanged();
+        driver.metadataChanged();
+    }
+
+    private void reloadCertificates() {
+        try {
+            witness.reload();
+        } catch (Refusal e) {
+            LOG.warn("The earlier certificates for the witness stay in use: {}", e.getMessage());
+        }
+    }
+
+    private <R, C extends Call<R>> void serve(
+            Class<C> type, Driver.Audience audience, BiFunction<C, String, CompletableFuture<R>> handler) {
+        CallServer.Handler<C, CompletableFuture<R>> served = (call, caller) -> handler.apply(call, caller.principal());
+        switch (audience) {
+            case READER -> broker.calls().serveOnDriverAsync(type, Access.READ, served);
+            case OPERATOR -> broker.calls().serveOnDriverAsync(type, Access.OPERATE, served);
+            case NODE -> broker.calls().serveOnDriverAsync(type, Access.NODE, served);
+            case NODE_AT_ANY_BROKER -> broker.calls().serveAsync(type, Access.NODE, served);
+        }
+    }
+}

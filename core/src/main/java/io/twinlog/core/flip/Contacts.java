@@ -1,0 +1,137 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Ticket;
+import io.twinlog.core.report.SyncHealth;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a driver last heard about one link from the other cluster and from the witness. */
+final class Contacts {
+    /** After this long without an answer, a party counts as silent. */
+    private static final Duration RECENT = Duration.ofSeconds(3);
+
+    /** When one party last answered. */
+    final class Line {
+        private @Nullable Long heardNanos;
+        private @Nullable String lastError;
+
+        boolean answers() {
+            return heardNanos != null && site.loop.nanos() - heardNanos < RECENT.toNanos();
+        }
+
+        String error() {
+            return Objects.requireNonNullElse(lastError, "no answer yet");
+        }
+
+        SyncHealth health(String kind) {
+            Long ageMs = heardNanos == null ? null : (site.loop.nanos() - heardNanos) / 1_000_000;
+            return new SyncHealth(kind, ageMs, lastError);
+        }
+
+        private <R> CompletableFuture<R> watch(CompletableFuture<R> call) {
+            return call.whenComplete((answer, failure) -> {
+                if (failure == null) {
+                    heardNanos = site.loop.nanos();
+                }
+                lastError = failure == null ? null : Words.cause(failure);
+            });
+        }
+    }
+
+    final Line peerLine = new Line();
+    final Line witnessLine = new Line();
+    private final Site site;
+    private final Runnable onNews;
+    private @Nullable Link peer;
+    private boolean peerLacksLink;
+    private @Nullable Standing standing;
+
+    Contacts(Site site, Runnable onNews) {
+        this.site = site;
+        this.onNews = onNews;
+    }
+
+    /** The other cluster's latest known state. It was committed there, but may be old. */
+    @Nullable
+    Link peer() {
+        return peer;
+    }
+
+    boolean peerIs(Predicate<LinkState> test) {
+        return peer != null && test.test(peer.state());
+    }
+
+    boolean peerLacksLink() {
+        return peerLacksLink;
+    }
+
+    Ticket witnessFloor() {
+        return standing == null ? Ticket.LOWEST : standing.floor();
+    }
+
+    /** Whether the witness would grant this cluster a lease. */
+    boolean witnessKnowsPeer(Link link) {
+        return witnessLine.answers()
+                && standing != null
+                && standing.heard().contains(link.spec().peerClusterId());
+    }
+
+    void hear(@Nullable Link news) {
+        peerLacksLink = news == null;
+        if (news != null
+                && (peer == null || news.state().version() > peer.state().version())) {
+            peer = news;
+        }
+        onNews.run();
+    }
+
+    CompletableFuture<DriverCalls.News> exchange(Link own, boolean fresh) {
+        return peerLine.watch(site.call(Address.peer(own.spec()), new DriverCalls.TradeNews(own, fresh), Site.QUICK))
+                .thenApply(news -> {
+                    hear(news.link());
+                    return news;
+                });
+    }
+
+    /** The other cluster's present state, for a command that is refused without it. */
+    CompletableFuture<DriverCalls.News> require(Link own, String nextStep) {
+        return exchange(own, true).exceptionally(failure -> {
+            throw Words.peerSilent(own, failure, nextStep);
+        });
+    }
+
+    /** Raises the witness's floor to this state's ticket. */
+    CompletableFuture<Standing> tellWitness(Link own) {
+        return tell(own, null);
+    }
+
+    /** Trades news with both, and introduces this cluster to a witness that does not know it. */
+    void refresh(Link own) {
+        exchange(own, false);
+        tellWitness(own).thenAccept(answer -> {
+            if (!answer.heard().contains(site.cluster.clusterId())) {
+                site.read(own.spec().id()).thenAccept(now -> now.ifPresent(fresh -> tell(fresh, answer.boot())));
+            }
+        });
+    }
+
+    private CompletableFuture<Standing> tell(Link own, @Nullable UUID boot) {
+        TellWitness call = TellWitness.of(own, site.cluster.clusterId(), boot);
+        return witnessLine
+                .watch(site.call(new Address.Witness(own.spec().witness()), call, Site.QUICK))
+                .thenApply(answer -> {
+                    standing = answer;
+                    onNews.run();
+                    return answer;
+                });
+    }
+}

@@ -1,0 +1,97 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.link.Agreement;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Change;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The next state of a link while {@link Transitions} writes it. What is not set stays as it was. */
+final class Draft {
+    private final Link from;
+    private LinkSpec spec;
+    private Phase phase;
+    private int generation;
+    private int term;
+    private Arming arming;
+    private Agreement agreement;
+    private @Nullable Order order;
+    private @Nullable Change change;
+
+    Draft(Link from, Phase... allowed) {
+        if (!List.of(allowed).contains(from.phase())) {
+            throw new IllegalStateException("no such transition from " + from.state());
+        }
+        this.from = from;
+        spec = from.spec();
+        phase = from.phase();
+        generation = from.generation();
+        term = from.state().term();
+        arming = from.state().arming();
+        agreement = from.state().agreement();
+        order = from.state().order();
+        change = from.state().change();
+    }
+
+    Draft phase(Phase next) {
+        phase = next;
+        return this;
+    }
+
+    /** Every generation begins unarmed, on both sides. */
+    Draft begin(int nextGeneration) {
+        generation = nextGeneration;
+        return term(0).arming(Arming.SOLO);
+    }
+
+    Draft term(int next) {
+        term = next;
+        return this;
+    }
+
+    Draft raiseTerm() {
+        return term(term + 1);
+    }
+
+    Draft arming(Arming next) {
+        arming = next;
+        return this;
+    }
+
+    Draft order(@Nullable Order next) {
+        order = next;
+        return this;
+    }
+
+    Draft change(@Nullable Change next) {
+        change = next;
+        return this;
+    }
+
+    Draft settings(LinkSpec nextSpec, Agreement nextAgreement) {
+        spec = nextSpec;
+        agreement = nextAgreement;
+        return this;
+    }
+
+    Draft copySettings(Link writer) {
+        Agreement theirs = writer.state().agreement();
+        return settings(
+                Specs.seenFrom(writer.spec(), spec.peerClusterId(), spec.peerBootstrap(), theirs.peerWitness()),
+                new Agreement(
+                        theirs.revision(),
+                        theirs.witnessRevision(),
+                        writer.spec().witness()));
+    }
+
+    Transitions.Move because(String reason) {
+        long version = from.state().version() + 1;
+        LinkState state = new LinkState(version, phase, generation, term, arming, agreement, order, change);
+        return new Transitions.Move(from, new Link(spec, state), reason);
+    }
+}

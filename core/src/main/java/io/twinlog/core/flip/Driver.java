@@ -1,0 +1,166 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.report.Event;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/**
+ * Runs the state machine of each link, and serves the calls that move it. Every broker has one, and it acts while its
+ * broker is the cluster's driver. It keeps nothing that it needs: {@link Transitions} are stored before they are acted
+ * on, so another broker can take over at any step, and two may run at once.
+ */
+public final class Driver {
+    private static final Duration HEARTBEAT = Duration.ofMillis(500);
+    private static final int MAX_ATTEMPTS = 4;
+
+    /** This cluster's history. Its futures must end. */
+    public interface Archive {
+        CompletableFuture<Done> record(Event event);
+
+        CompletableFuture<List<Event>> events(String link);
+    }
+
+    /** Who may make a call, and where it is served. */
+    public enum Audience {
+        /** Anyone who may describe the cluster; at the driver. */
+        READER,
+        /** Anyone who may alter the cluster; at the driver. */
+        OPERATOR,
+        /** The nodes of either cluster; at the driver. */
+        NODE,
+        /** The nodes of either cluster; at whichever broker is called. */
+        NODE_AT_ANY_BROKER
+    }
+
+    /** Takes the driver's handlers. Each is given the call and the name of its caller, on any thread. */
+    public interface Registry {
+        <R, C extends Call<R>> void serve(
+                Class<C> type, Audience audience, BiFunction<C, String, CompletableFuture<R>> handler);
+    }
+
+    private final Site site;
+    private final Pilots pilots;
+    private final Archive archive;
+    private final AtomicBoolean wakeQueued = new AtomicBoolean();
+
+    public Driver(Network network, Loop loop, LocalCluster cluster, Archive archive, Supplier<UUID> randomIds) {
+        site = new Site(network, loop, cluster, randomIds);
+        pilots = new Pilots(site, archive);
+        this.archive = archive;
+    }
+
+    public void start() {
+        site.loop.execute(this::heartbeat);
+    }
+
+    /** For any thread. */
+    public void metadataChanged() {
+        if (wakeQueued.compareAndSet(false, true)) {
+            site.loop.execute(() -> {
+                wakeQueued.set(false);
+                pilots.drive(false);
+            });
+        }
+    }
+
+    public void serveOn(Registry registry) {
+        Registry calls = onLoop(registry);
+        PeerService peers = new PeerService(site, pilots, archive);
+        LinkCreation creation = new LinkCreation(site, peers);
+        LinkChanges changes = new LinkChanges(site, pilots, peers, archive);
+        FlipOrders orders = new FlipOrders(site, pilots);
+        FlipProgress progress = new FlipProgress(site, pilots);
+
+        calls.serve(
+                Operator.ListLinks.class,
+                Audience.READER,
+                (call, by) -> completedFuture(new Store.Links(site.cluster.links())));
+        calls.serve(
+                Operator.DescribeLink.class,
+                Audience.READER,
+                (call, by) -> completedFuture(site.describe(site.named(call.link()))));
+        calls.serve(Operator.FollowFlip.class, Audience.READER, (call, by) -> progress.follow(call));
+        calls.serve(Operator.CreateLink.class, Audience.OPERATOR, creation::create);
+        calls.serve(Operator.AlterLink.class, Audience.OPERATOR, changes::alter);
+        calls.serve(Operator.DeleteLink.class, Audience.OPERATOR, changes::delete);
+        calls.serve(Operator.StartFlip.class, Audience.OPERATOR, orders::start);
+        calls.serve(Operator.ContinueAlone.class, Audience.OPERATOR, orders::continueAlone);
+
+        calls.serve(Steps.DescribeProtocol.class, Audience.NODE, (call, by) -> {
+            Link link = site.named(call.link());
+            return completedFuture(Diagnosis.of(site, link, pilots.of(link)));
+        });
+        calls.serve(DriverCalls.TradeNews.class, Audience.NODE, (call, by) -> peers.exchange(call));
+        calls.serve(DriverCalls.ProbeAddresses.class, Audience.NODE, (call, by) -> peers.probe(call.spec()));
+        calls.serve(DriverCalls.OfferLink.class, Audience.NODE, (call, by) -> peers.takeOffer(call.standby()));
+        calls.serve(DriverCalls.DropLink.class, Audience.NODE, (call, by) -> peers.drop(call.writer()));
+        calls.serve(DriverCalls.BeginHandover.class, Audience.NODE, (call, by) -> peers.beginHandover(call));
+        calls.serve(DriverCalls.CatchUp.class, Audience.NODE, (call, by) -> peers.catchUp(call));
+        calls.serve(
+                DriverCalls.AlterForPeer.class,
+                Audience.NODE,
+                (call, by) -> changes.alterAsWriter(peers.own(call.standby()), call.alter(), call.orderedBy()));
+        calls.serve(
+                DriverCalls.DeleteForPeer.class,
+                Audience.NODE,
+                (call, by) -> changes.deleteAsWriter(peers.own(call.standby()), call.orderedBy()));
+        calls.serve(
+                DriverCalls.GreetCluster.class,
+                Audience.NODE_AT_ANY_BROKER,
+                (call, by) -> completedFuture(new DriverCalls.Greeting(site.cluster.clusterId())));
+        calls.serve(DriverCalls.ConfirmView.class, Audience.NODE_AT_ANY_BROKER, (call, by) -> confirm(call.link()));
+    }
+
+    private void heartbeat() {
+        site.loop.schedule(HEARTBEAT, this::heartbeat);
+        pilots.drive(true);
+    }
+
+    private CompletableFuture<Done> confirm(LinkVersion at) {
+        return site.await(() -> site.sees(at.id(), state -> state.version() >= at.version()), Site.QUICK)
+                .thenApply(seen -> {
+                    if (!seen) {
+                        throw new NoAnswer("its metadata is behind");
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    /** Runs each handler on the loop, and again from the start if another change of the link got in first. */
+    private Registry onLoop(Registry registry) {
+        return new Registry() {
+            @Override
+            public <R, C extends Call<R>> void serve(
+                    Class<C> type, Audience audience, BiFunction<C, String, CompletableFuture<R>> handler) {
+                registry.serve(type, audience, (call, by) -> attempt(() -> handler.apply(call, by), MAX_ATTEMPTS));
+            }
+        };
+    }
+
+    private <R> CompletableFuture<R> attempt(Supplier<CompletableFuture<R>> handler, int attemptsLeft) {
+        return CompletableFuture.supplyAsync(handler, site.loop)
+                .thenCompose(answer -> answer)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Site.Overtaken && attemptsLeft > 1
+                        ? attempt(handler, attemptsLeft - 1)
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

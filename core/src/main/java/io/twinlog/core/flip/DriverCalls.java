@@ -1,0 +1,53 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Positions;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that drivers make to each other, and to their brokers. */
+public interface DriverCalls {
+    /**
+     * Trades news: each driver's committed state for the other's.
+     *
+     * @param fresh whether the answer must come from a linearizable read
+     */
+    record TradeNews(Link link, boolean fresh) implements Call<News> {}
+
+    /** @param link null if the cluster does not have the link */
+    record News(@Nullable Link link) {}
+
+    /** Does this cluster reach the peer and the witness at the addresses of these settings? */
+    record ProbeAddresses(LinkSpec spec) implements Call<Done> {}
+
+    /** Answers with the ID of the cluster that was reached. */
+    record GreetCluster() implements Call<Greeting> {}
+
+    record Greeting(String clusterId) {}
+
+    /** To the future standby. */
+    record OfferLink(Link standby) implements Call<Done> {}
+
+    /** To the standby: removes its side of the link, unless it has been promoted. */
+    record DropLink(Link writer) implements Call<Done> {}
+
+    /** An operator's command that the standby passes on to the writer. */
+    record AlterForPeer(Link standby, Operator.AlterLink alter, String orderedBy) implements Call<Done> {}
+
+    /** An operator's command that the standby passes on to the writer. */
+    record DeleteForPeer(Link standby, String orderedBy) implements Call<Done> {}
+
+    /** To the writer: begins a switchover, or finds one under way. */
+    record BeginHandover(Link standby, Order order, boolean dryRun) implements Call<News> {}
+
+    /** To the standby: returns when it holds the fenced writer's term and settings, and everything up to the point. */
+    record CatchUp(Link writer, Positions point) implements Call<Done> {}
+
+    /** To each broker: returns when it has applied this state of the link, or a later one. */
+    record ConfirmView(LinkVersion link) implements Call<Done> {}
+}

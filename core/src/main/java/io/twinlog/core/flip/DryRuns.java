@@ -1,0 +1,55 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.report.FlipReport;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What a flip would report if it ran now. Nothing is changed. */
+final class DryRuns {
+    private DryRuns() {}
+
+    /** A switchover first catches up, so for it the cuts only show how far the standby is, and nothing is dropped. */
+    static CompletableFuture<Operator.Progress> promotion(Site site, Link link, Order order) {
+        boolean lossy = order.kind() == FlipReport.Kind.FAILOVER;
+        Findings found = new Findings();
+        Set<PartitionId> partitions = Rounds.partitions(site, link);
+        Steps.CutPartitions step = new Steps.CutPartitions(link.at(), null, true);
+        return Rounds.ask(
+                        site,
+                        step,
+                        Site.LONG,
+                        found::add,
+                        () -> found.cuts.keySet().containsAll(partitions))
+                .handle((all, someArePending) -> {
+                    int generation = link.generation() + 1;
+                    FlipReport report =
+                            Reports.of(link, order, generation, true, lossy ? found : new Findings(), Map.of());
+                    Cuts cuts = found.toCuts(generation, lossy, partitions);
+                    return done(Reports.withCuts(report, cuts, site.cluster.topics(link.name())));
+                });
+    }
+
+    static CompletableFuture<Operator.Progress> rejoin(Site site, Link link, Order order, Link writer) {
+        return site.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), true), Site.LONG)
+                .thenCombine(
+                        Rounds.askAll(site, new Steps.ReconcilePartitions(link.at(), true), Site.LONG),
+                        (topics, brokers) -> {
+                            Findings found = new Findings();
+                            found.suffixes.addAll(topics.suffixes());
+                            brokers.forEach(answer -> found.suffixes.addAll(answer.suffixes()));
+                            return done(Reports.of(link, order, writer.generation(), true, found, Map.of()));
+                        });
+    }
+
+    private static Operator.Progress done(FlipReport report) {
+        return new Operator.Progress(report.link(), report.generation(), "dry run", report);
+    }
+}

@@ -1,0 +1,47 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.Suffix;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What the brokers reported during a flip. Steps are repeated, so the same finding may come twice. */
+final class Findings {
+    final Map<PartitionId, Position> cuts = new HashMap<>();
+    final Set<Suffix> suffixes = new LinkedHashSet<>();
+    final Set<AbortedTransaction> aborted = new LinkedHashSet<>();
+    final Set<String> rewoundGroups = new TreeSet<>();
+
+    void add(Steps.Cut cut) {
+        cuts.putAll(cut.positions().byPartition());
+        suffixes.addAll(cut.suffixes());
+        aborted.addAll(cut.aborted());
+    }
+
+    void add(FlipReport earlier) {
+        suffixes.addAll(earlier.suffixes());
+        aborted.addAll(earlier.abortedTransactions());
+        rewoundGroups.addAll(earlier.rewoundGroups());
+    }
+
+    Set<PartitionId> uncut(Set<PartitionId> partitions) {
+        Set<PartitionId> uncut = new HashSet<>(partitions);
+        uncut.removeAll(cuts.keySet());
+        return uncut;
+    }
+
+    /** The cuts so far. The rest of the partitions are pending. */
+    Cuts toCuts(int generation, boolean lossy, Set<PartitionId> partitions) {
+        return new Cuts(generation, lossy, new Positions(new HashMap<>(cuts)), uncut(partitions));
+    }
+}

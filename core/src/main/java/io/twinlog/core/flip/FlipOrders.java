@@ -1,0 +1,218 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Address;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.Futures;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.call.Operator;
+import java.util.Optional;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.Refusal;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.call.Operator.Progress;
+import io.twinlog.core.report.FlipReport.Kind;
+
+/** Checks an operator's order to flip, and stores it. From then on the pilots carry it out, with or without the caller. */
+final class FlipOrders {
+    private static final long DEFAULT_TIMEOUT_MS = 30_000;
+
+    /** A switchover straight after another waits this long for the new standby, rather than fail. */
+    private static final Duration STANDBY_PATIENCE = Duration.ofSeconds(10);
+
+    private final Site site;
+    private final Pilots pilots;
+
+    FlipOrders(Site site, Pilots pilots) {
+        this.site = site;
+        this.pilots = pilots;
+    }
+
+    CompletableFuture<Progress> start(Operator.StartFlip call, String orderedBy) {
+        Link link = site.named(call.link());
+        long timeoutMs = call.timeoutMs() > 0 ? call.timeoutMs() : DEFAULT_TIMEOUT_MS;
+        Order order = new Order(site.randomIds.get(), call.kind(), orderedBy, false, timeoutMs, Map.of());
+        return switch (call.kind()) {
+            case SWITCHOVER ->
+                site.await(() -> !site.sees(link.spec().id(), FlipOrders::justHandedOver), STANDBY_PATIENCE)
+                        .thenCompose(waited -> switchover(site.named(link.name()), order, call.dryRun()));
+            case FAILOVER -> failover(link, order, call);
+            case REJOIN -> rejoin(link, order, call.dryRun());
+        };
+    }
+
+    private static boolean justHandedOver(LinkState state) {
+        return state.phase() == Phase.REJOINING && state.order() != null && state.order().kind() == Kind.SWITCHOVER;
+    }
+
+    private CompletableFuture<Progress> switchover(Link link, Order order, boolean dryRun) {
+        if (link.phase() == Phase.PROMOTING && !dryRun) {
+            return completedFuture(begun(link, link.generation() + 1));
+        }
+        checkStandby(link);
+        checkNotPaused(link);
+        return site.call(Address.peer(link.spec()), new DriverCalls.BeginHandover(link, order, dryRun), Site.LONG.dividedBy(3))
+                .exceptionally(failure -> {
+                    throw Futures.cause(failure) instanceof Refusal refusal
+                            ? refusal
+                            : Words.peerSilent(link, failure, "if its region is lost, run 'twinlog failover'");
+                })
+                .thenCompose(news -> {
+                    pilots.contacts(link).hear(news.link());
+                    return dryRun
+                            ? DryRuns.promotion(site, link, order)
+                            : completedFuture(begun(link, link.generation() + 1));
+                });
+    }
+
+    /** The witness is asked first: once the standby has sealed there is no way back, and no way on without it. */
+    private CompletableFuture<Progress> failover(Link link, Order order, Operator.StartFlip call) {
+        boolean underWay = link.phase() == Phase.PROMOTING && !call.dryRun();
+        Progress begun = begun(link, link.generation() + 1);
+        if (underWay && !(call.vouchPeerDead() && waitsForWitness(link))) {
+            return completedFuture(begun);
+        }
+        if (!underWay) {
+            checkStandby(link);
+        }
+        CompletableFuture<Boolean> peerAnswers = call.vouchPeerDead() ? peerAnswers(link) : completedFuture(false);
+        return failoverObstacle(link)
+                .thenCompose(obstacle -> obstacle.isEmpty()
+                        ? completedFuture(order)
+                        : peerAnswers.thenApply(answers -> vouch(link, order, obstacle.get(), call, answers)))
+                .thenCompose(checked -> call.dryRun()
+                        ? DryRuns.promotion(site, link, checked)
+                        : site.commit(Transitions.seal(link, checked)).thenApply(sealed -> begun));
+    }
+
+    private static boolean waitsForWitness(Link link) {
+        Order order = link.state().order();
+        return order != null && order.kind() == Kind.FAILOVER && !order.vouched();
+    }
+
+    /** Why only the operator's word could make this failover safe. */
+    private CompletableFuture<Optional<String>> failoverObstacle(Link link) {
+        if (link.phase() == Phase.FOLLOWING && !link.state().promotable()) {
+            return completedFuture(Optional.of("its writer has not armed this standby"));
+        }
+        return pilots.contacts(link).tellWitness(link).handle((standing, failure) -> {
+            if (failure != null) {
+                return Optional.of("the witness does not answer (" + Words.cause(failure) + ")");
+            }
+            return link.state().ticket().atLeast(standing.aloneAt())
+                    ? Optional.empty()
+                    : Optional.of("its writer has since continued alone");
+        });
+    }
+
+    private static Order vouch(Link link, Order order, String obstacle, Operator.StartFlip call, boolean peerAnswers) {
+        String refused = "Link '" + link.name() + "' cannot fail over safely, since " + obstacle + "; ";
+        if (!call.vouchPeerDead()) {
+            throw new Refusal(refused + "if you are certain that the writer is dead, repeat with --vouch-peer-dead.");
+        }
+        if (peerAnswers) {
+            throw new Refusal(refused + "the writer answers, so it is not dead: run 'twinlog switchover'.");
+        }
+        return new Order(order.id(), order.kind(), order.orderedBy(), true, order.timeoutMs(), order.phaseMs());
+    }
+
+    private CompletableFuture<Progress> rejoin(Link link, Order order, boolean dryRun) {
+        if (link.phase() == Phase.PROMOTING) {
+            throw Words.notWriting(link);
+        }
+        if (link.phase().mirrors()) {
+            checkNotPaused(link);
+            return dryRun ? DryRuns.rejoin(site, link, order, link) : completedFuture(begun(link, link.generation()));
+        }
+        return pilots.contacts(link).require(link, "a cluster can rejoin only when it does").thenCompose(news -> {
+            Link writer = laterWriter(link, news.link());
+            checkNotPaused(writer);
+            if (link.phase() != Phase.DEPOSED) {
+                return site.await(() -> !site.sees(link.spec().id(), LinkState::inOffice), Site.QUICK)
+                        .thenCompose(deposed -> CompletableFuture.failedFuture(new Site.Overtaken(link.name())));
+            }
+            return dryRun
+                    ? DryRuns.rejoin(site, link, order, writer)
+                    : site.commit(Transitions.rejoin(link, writer, order))
+                            .thenApply(stored -> begun(link, writer.generation()));
+        });
+    }
+
+    private static Link laterWriter(Link link, @Nullable Link peer) {
+        if (peer == null) {
+            throw new Refusal("The other cluster no longer has link '" + link.name()
+                    + "'; delete it here with 'twinlog link delete'.");
+        }
+        if (peer.phase() == Phase.PROMOTING) {
+            throw Words.notWriting(peer);
+        }
+        if (!peer.state().inOffice() || peer.generation() <= link.generation()) {
+            throw new Refusal("This cluster is the latest writer of link '" + link.name()
+                    + "', so it has nothing to rejoin; to make it the standby, run 'twinlog switchover' on the other.");
+        }
+        return peer;
+    }
+
+    CompletableFuture<Operator.LinkInfo> continueAlone(Operator.ContinueAlone call, String orderedBy) {
+        Link link = site.named(call.link());
+        if (!link.state().inOffice()) {
+            throw Words.notWriting(link);
+        }
+        if (link.state().arming().grantsItself()) {
+            return completedFuture(site.describe(link));
+        }
+        CompletableFuture<Boolean> sealed = pilots.contacts(link)
+                .tellWitness(link)
+                .handle((standing, failure) -> failure == null && standing.floor().generation() > link.generation());
+        String summary = "Continued alone, since " + orderedBy + " vouched that the standby was dead.";
+        return peerAnswers(link)
+                .thenCombine(sealed, (answers, superseded) -> {
+                    if (answers || superseded) {
+                        throw new Refusal("The other cluster of link '" + link.name() + "' "
+                                + (superseded ? "has been promoted" : "answers")
+                                + ", so this one cannot continue alone; see 'twinlog status'.");
+                    }
+                    return Transitions.continueAlone(link, orderedBy);
+                })
+                .thenCompose(move -> site.commit(move, Logbook.note(site, link, "continue-alone", summary)))
+                .thenApply(site::describe);
+    }
+
+    private CompletableFuture<Boolean> peerAnswers(Link link) {
+        return pilots.contacts(link).exchange(link, false).handle((news, failure) -> failure == null && news.link() != null);
+    }
+
+    private static void checkStandby(Link link) {
+        if (link.state().inOffice()) {
+            throw new Refusal("This cluster is already the writer of link '" + link.name() + "' (generation "
+                    + link.generation() + "); run the command on the cluster that should become the writer.");
+        }
+        if (link.phase() == Phase.REJOINING) {
+            throw new Refusal("This cluster has not finished joining link '" + link.name()
+                    + "', so it holds no whole copy; wait until 'twinlog status' shows it promotable.");
+        }
+        if (link.phase() != Phase.FOLLOWING) {
+            throw Words.notWriting(link);
+        }
+        if (link.generation() >= EpochBands.LAST_GENERATION) {
+            throw new Refusal("Link '" + link.name() + "' has used all " + EpochBands.LAST_GENERATION
+                    + " generations; move its traffic to new topics in a new link.");
+        }
+    }
+
+    private static void checkNotPaused(Link link) {
+        if (link.spec().paused()) {
+            throw new Refusal("Link '" + link.name() + "' is paused; run 'twinlog link resume' first.");
+        }
+    }
+
+    private static Progress begun(Link link, int generation) {
+        return new Progress(link.name(), generation, "ordered", null);
+    }
+}

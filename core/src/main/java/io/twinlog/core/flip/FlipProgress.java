@@ -1,0 +1,107 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Operator.FollowFlip;
+import io.twinlog.core.call.Operator.Progress;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.FlipReport.Kind;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Tells a waiting operator how a flip stands. It reads only stored state, so any driver can answer. */
+final class FlipProgress {
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
+    private final Site site;
+    private final Pilots pilots;
+
+    FlipProgress(Site site, Pilots pilots) {
+        this.site = site;
+        this.pilots = pilots;
+    }
+
+    CompletableFuture<Progress> follow(FollowFlip call) {
+        Link first = site.named(call.link());
+        UUID id = first.spec().id();
+        String before = activity(first, call);
+        BooleanSupplier news = () -> site.link(id)
+                .map(link -> isOver(link, call) || !activity(link, call).equals(before))
+                .orElse(true);
+        return site.await(news, LONGEST_WAIT).thenCompose(changed -> {
+            Link link = site.named(call.link());
+            if (isOver(link, call)) {
+                // A history command that follows at once should find the flip there.
+                Progress done = new Progress(link.name(), call.generation(), "done", report(link, call));
+                return site.await(() -> Logbook.waiting(site, link).isEmpty(), LONGEST_WAIT)
+                        .thenApply(empty -> done);
+            }
+            Progress progress = new Progress(link.name(), call.generation(), activity(link, call), null);
+            return changed || call.kind() != Kind.SWITCHOVER || link.phase() == Phase.PROMOTING
+                    ? completedFuture(progress)
+                    : checkWriterCarriesOn(link).thenApply(carriesOn -> progress);
+        });
+    }
+
+    private static boolean isOver(Link link, FollowFlip call) {
+        if (call.kind() != Kind.REJOIN) {
+            return link.generation() >= call.generation();
+        }
+        return link.state().ticket().generation() > call.generation()
+                || (link.generation() == call.generation() && link.state().promotable());
+    }
+
+    private String activity(Link link, FollowFlip call) {
+        Pilot pilot = pilots.of(link);
+        if (link.phase() != Phase.FOLLOWING) {
+            return Objects.requireNonNullElse(pilot.activity(), "starting");
+        }
+        if (call.kind() == Kind.REJOIN) {
+            return "waiting for the writer to arm this standby";
+        }
+        return pilot.contacts.peerIs(writer -> writer.phase() == Phase.DRAINING)
+                ? "letting open transactions end"
+                : "fencing the writer and catching up";
+    }
+
+    private FlipReport report(Link link, FollowFlip call) {
+        Optional<FlipReport> stored =
+                Logbook.lastReport(site, link).filter(report -> report.generation() == call.generation());
+        if (call.kind() == Kind.REJOIN) {
+            Order none = new Order(site.randomIds.get(), Kind.REJOIN, "", false, 0, Map.of());
+            return stored.orElseGet(() -> Reports.of(link, none, call.generation(), false, new Findings(), Map.of()));
+        }
+        FlipReport report = stored.orElseThrow(() -> new Refusal(
+                "Link '" + link.name() + "' has flipped again since; 'twinlog history' has each flip's report."));
+        if (call.kind() == Kind.SWITCHOVER && report.kind() == Kind.FAILOVER) {
+            throw new Refusal("A failover by " + report.orderedBy() + " overtook the switchover and made this cluster "
+                    + "the writer; 'twinlog history' shows what it cut.");
+        }
+        return Logbook.complete(site, link, report);
+    }
+
+    private CompletableFuture<Done> checkWriterCarriesOn(Link link) {
+        return pilots.contacts(link)
+                .require(link, "the switchover will finish or be given up when it is back, or run 'twinlog failover'")
+                .thenApply(news -> {
+                    Link writer = news.link();
+                    if (writer == null
+                            || (writer.phase() == Phase.WRITING && writer.generation() == link.generation())) {
+                        throw new Refusal(
+                                "The switchover of link '" + link.name() + "' ran out of time, so the writer "
+                                        + "reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
+                    }
+                    return Done.DONE;
+                });
+    }
+}

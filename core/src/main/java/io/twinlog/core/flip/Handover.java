@@ -1,0 +1,94 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.lease.LeaseRules;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Ticket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The writer's half of a switchover: DRAINING, then FENCED, then handed over or reopened. */
+final class Handover {
+    /** Producers that want a new transaction wait this out, so it counts towards the write gap. */
+    private static final Duration LONGEST_GRACE = Duration.ofMillis(500);
+
+    private static final Duration ANSWER_MARGIN = Duration.ofMillis(250);
+
+    private final Job job;
+    private final Link link;
+    private final Order order;
+
+    Handover(Job job, Order order) {
+        this.job = job;
+        this.link = job.link;
+        this.order = order;
+    }
+
+    /** Reopening races with the next step, and the compare-and-set lets only one of them through. */
+    CompletableFuture<?> run() {
+        job.sleep(job.timeline.left(Duration.ofMillis(order.timeoutMs()))).thenRun(this::reopen);
+        return link.phase() == Phase.DRAINING ? drain() : handOver();
+    }
+
+    /** A broker that does not answer holds up nothing here: the cut aborts whatever is still open. */
+    private CompletableFuture<Link> drain() {
+        long graceMs = Math.min(LONGEST_GRACE.toMillis(), order.timeoutMs() / 4);
+        Steps.DrainTransactions step = new Steps.DrainTransactions(link.at(), graceMs);
+        return job.phase(
+                        "drain",
+                        "letting open transactions end",
+                        () -> Rounds.askAll(job.site, step, ANSWER_MARGIN.plusMillis(graceMs))
+                                .exceptionally(failure -> List.of()))
+                .thenCompose(drained -> job.commit(Transitions.fence(link)));
+    }
+
+    private CompletableFuture<Link> handOver() {
+        return job.phase("fence", "fencing the writer's brokers", this::fence)
+                .thenCompose(fenced -> job.phase("final_point", "taking the final point", this::finalPoint))
+                .thenCompose(point -> job.phase(
+                        "catch_up",
+                        "waiting for the standby to catch up",
+                        () -> job.call(Address.peer(link.spec()), new DriverCalls.CatchUp(link, point), Site.LONG)))
+                .thenCompose(caughtUp -> job.commit(
+                        Transitions.handOver(link, order.withPhases(job.timeline.phaseMs())),
+                        () -> Logbook.note(
+                                job.site,
+                                link,
+                                "handover",
+                                "Handed over to the other cluster in a switchover ordered by " + order.orderedBy()
+                                        + ".")));
+    }
+
+    /** Ends when every broker has confirmed, or when one that has not can no longer hold a lease. */
+    private CompletableFuture<Done> fence() {
+        return job.confirmWithAll(new Steps.ConfirmFence(link.at())).applyToEither(outlastLeases(), done -> done);
+    }
+
+    /**
+     * A broker that has not seen the fence shows the old term. The standby must refuse that term before the witness is
+     * told, because a witness that restarts learns its floor from the standby.
+     */
+    private CompletableFuture<Done> outlastLeases() {
+        Ticket fenced = link.state().ticket();
+        return job.until(() -> job.contacts.peerIs(peer -> peer.ticket().atLeast(fenced)))
+                .thenCompose(refused -> job.retry(() -> job.contacts.tellWitness(link)))
+                .thenCompose(told -> job.sleep(LeaseRules.WAIT));
+    }
+
+    private CompletableFuture<Positions> finalPoint() {
+        return Rounds.askAll(job.site, new Steps.FlushCommits(link.at()), Site.QUICK)
+                .thenCompose(flushed -> job.call(Address.DRIVER, new Steps.TakeFinalPoint(link.at()), Site.LONG));
+    }
+
+    private void reopen() {
+        String summary = "The switchover ordered by " + order.orderedBy() + " ran out of time after "
+                + order.timeoutMs() + " ms while " + job.activity() + ", and the writer reopened.";
+        job.commit(Transitions.reopen(link), () -> Logbook.note(job.site, link, "switchover-abandoned", summary));
+    }
+}

@@ -1,0 +1,174 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.link.Change;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Serves link alter, pause, resume and delete. The writer decides them all, so the standby passes them on. */
+final class LinkChanges {
+    private static final Duration FORWARDED = Site.LONG.multipliedBy(3);
+
+    private final Site site;
+    private final Pilots pilots;
+    private final PeerService peers;
+    private final Driver.Archive archive;
+
+    LinkChanges(Site site, Pilots pilots, PeerService peers, Driver.Archive archive) {
+        this.site = site;
+        this.pilots = pilots;
+        this.peers = peers;
+        this.archive = archive;
+    }
+
+    CompletableFuture<Operator.LinkInfo> alter(Operator.AlterLink call, String orderedBy) {
+        return readdress(site.named(call.link()), call.peerBootstrap(), orderedBy)
+                .thenCompose(link -> {
+                    boolean shared = call.peerWitness() != null
+                            || !Specs.altered(link.spec(), call).equals(link.spec());
+                    CompletableFuture<Done> altered = !shared
+                            ? completedFuture(Done.DONE)
+                            : link.phase().mirrors()
+                                    ? alterAsStandby(link, call, orderedBy)
+                                    : alterAsWriter(link, call, orderedBy);
+                    return altered.thenApply(done -> site.describe(link));
+                });
+    }
+
+    private CompletableFuture<Link> readdress(Link link, @Nullable List<String> peerBootstrap, String orderedBy) {
+        if (peerBootstrap == null || peerBootstrap.equals(link.spec().peerBootstrap())) {
+            return completedFuture(link);
+        }
+        return peers.reachPeer(Specs.withPeer(link.spec(), peerBootstrap))
+                .thenCompose(reached -> site.commit(Transitions.readdress(link, peerBootstrap, orderedBy)));
+    }
+
+    private CompletableFuture<Done> alterAsStandby(Link link, Operator.AlterLink call, String orderedBy) {
+        DriverCalls.AlterForPeer forwarded =
+                new DriverCalls.AlterForPeer(link, Specs.forPeer(link.name(), call), orderedBy);
+        return pilots.contacts(link)
+                .require(link, "the writer decides this change, so try again when it is back")
+                .thenCompose(writer -> site.call(Address.peer(link.spec()), forwarded, FORWARDED));
+    }
+
+    CompletableFuture<Done> alterAsWriter(Link link, Operator.AlterLink call, String orderedBy) {
+        if (link.phase() != Phase.WRITING || link.state().change() != null) {
+            throw Words.notWriting(link);
+        }
+        LinkSpec spec = Specs.altered(link.spec(), call);
+        String before = link.state().agreement().peerWitness();
+        String peerWitness = Objects.requireNonNullElse(
+                call.peerWitness(), spec.witness().equals(link.spec().witness()) ? before : spec.witness());
+        boolean harmless = Specs.sameMembers(spec, link.spec())
+                && spec.witness().equals(link.spec().witness())
+                && peerWitness.equals(before);
+        CompletableFuture<?> stored = harmless
+                ? site.commit(Transitions.tune(link, spec, orderedBy))
+                : change(link, new Change(Change.Kind.ALTER, spec, peerWitness, orderedBy));
+        int revision = link.state().agreement().revision() + 1;
+        return stored.thenCompose(done -> awaitCopy(link, revision));
+    }
+
+    /** A change that a promise rests on: the standby is checked as for a new link, and disarmed while it is made. */
+    private CompletableFuture<Done> change(Link link, Change change) {
+        return pilots.contacts(link)
+                .require(link, "topics, groups and the witness change only while it does")
+                .thenCompose(news -> {
+                    Link standby = news.link();
+                    if (standby == null || !standby.phase().mirrors() || standby.generation() != link.generation()) {
+                        throw new Refusal(
+                                "Link '" + link.name()
+                                        + "' has no standby to agree to this change; run 'twinlog rejoin' on the other cluster.");
+                    }
+                    LinkSpec theirs = Specs.seenFrom(
+                            change.spec(),
+                            site.cluster.clusterId(),
+                            standby.spec().peerBootstrap(),
+                            change.peerWitness());
+                    return LinkCreation.fit(site, peers, change.spec(), theirs);
+                })
+                .thenCompose(fit -> {
+                    if (fit.writer().highestBand() > link.generation()) {
+                        throw new Refusal("A topic that link '" + link.name() + "' would gain has been through more "
+                                + "flips than the link; give it a new link of its own.");
+                    }
+                    return site.commit(Transitions.requestChange(link, change));
+                })
+                .thenCompose(requested ->
+                        site.await(() -> !site.sees(link.spec().id(), state -> state.change() != null), Site.LONG))
+                .thenApply(ended -> {
+                    if (!site.sees(
+                            link.spec().id(),
+                            state -> state.agreement().revision()
+                                    > link.state().agreement().revision())) {
+                        throw unfinished(link);
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    /** So that the command's effect shows on both clusters when it returns. A standby that is away copies it later. */
+    private CompletableFuture<Done> awaitCopy(Link link, int revision) {
+        Contacts contacts = pilots.contacts(link);
+        return site.await(() -> contacts.peerIs(peer -> peer.agreement().revision() >= revision), Site.QUICK)
+                .thenApply(copied -> Done.DONE);
+    }
+
+    CompletableFuture<Done> delete(Operator.DeleteLink call, String orderedBy) {
+        Link link = site.named(call.link());
+        if (link.phase() == Phase.WRITING && !link.state().arming().bindsWriter()) {
+            return deleteAsWriter(link, orderedBy);
+        }
+        return pilots.contacts(link)
+                .exchange(link, true)
+                .handle((news, failure) -> {
+                    if (failure != null && !call.vouchPeerDead()) {
+                        throw Words.peerSilent(link, failure, "if it is gone for good, repeat with --vouch-peer-dead");
+                    }
+                    if (failure != null || news.link() == null) {
+                        String why = failure != null ? ", who vouched that the other cluster was dead." : ".";
+                        return Logbook.remove(site, link, archive, "The link was deleted by " + orderedBy + why);
+                    }
+                    return link.phase().mirrors()
+                            ? site.call(
+                                    Address.peer(link.spec()),
+                                    new DriverCalls.DeleteForPeer(link, orderedBy),
+                                    FORWARDED)
+                            : deleteAsWriter(link, orderedBy);
+                })
+                .thenCompose(deleted -> deleted);
+    }
+
+    CompletableFuture<Done> deleteAsWriter(Link link, String orderedBy) {
+        if (link.phase() != Phase.WRITING) {
+            throw Words.notWriting(link);
+        }
+        UUID id = link.spec().id();
+        Change change = new Change(Change.Kind.DELETE, link.spec(), "", orderedBy);
+        return site.commit(Transitions.requestChange(link, change))
+                .thenCompose(stored -> site.await(() -> !site.sees(id, state -> state.change() != null), Site.LONG))
+                .thenApply(ended -> {
+                    if (site.link(id).isPresent()) {
+                        throw unfinished(link);
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    private static Refusal unfinished(Link link) {
+        return new Refusal("The standby of link '" + link.name() + "' has not agreed to the change yet; "
+                + "'twinlog status' shows whether it is still being tried.");
+    }
+}

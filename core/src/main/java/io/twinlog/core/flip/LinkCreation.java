@@ -1,0 +1,132 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Change;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves link create. Everything that can be refused is checked before anything is stored. */
+final class LinkCreation {
+    private final Site site;
+    private final PeerService peers;
+    /** One creation runs at a time, so that each is checked against the links that the earlier ones made. */
+    private CompletableFuture<?> running = completedFuture(Done.DONE);
+
+    LinkCreation(Site site, PeerService peers) {
+        this.site = site;
+        this.peers = peers;
+    }
+
+    /** Both sides' settings, and what each cluster said of itself. */
+    record Fit(LinkSpec writerSpec, LinkSpec standbySpec, Steps.Inspection writer, Steps.Inspection standby) {}
+
+    CompletableFuture<Operator.LinkInfo> create(Operator.CreateLink call, String orderedBy) {
+        if (!running.isDone()) {
+            throw new NoAnswer("Another link is being created; try again in a moment.");
+        }
+        CompletableFuture<Operator.LinkInfo> created = begin(call, orderedBy);
+        running = created;
+        return created;
+    }
+
+    private CompletableFuture<Operator.LinkInfo> begin(Operator.CreateLink call, String orderedBy) {
+        LinkSpec unpinned = Specs.created(call, site.randomIds.get());
+        for (Link present : site.cluster.links()) {
+            if (present.name().equals(call.name())) {
+                return resume(present, call);
+            }
+        }
+        return peers.reachPeer(unpinned)
+                .thenCompose(standbyId -> {
+                    if (standbyId.equals(site.cluster.clusterId())) {
+                        throw new Refusal(
+                                "The standby's addresses lead to this same cluster; give the other cluster's.");
+                    }
+                    return fit(
+                            site,
+                            peers,
+                            Specs.seenFrom(unpinned, standbyId, call.standbyBootstrap(), call.witness()),
+                            Specs.seenFrom(
+                                    unpinned, site.cluster.clusterId(), call.writerBootstrap(), call.standbyWitness()));
+                })
+                .thenCompose(fit -> {
+                    int generation = Math.max(
+                                    0,
+                                    Math.max(
+                                            fit.writer().highestBand(),
+                                            fit.standby().highestBand()))
+                            + 1;
+                    if (generation >= EpochBands.LAST_GENERATION) {
+                        throw new Refusal("These topics have used up their leader epochs; copy them into new topics.");
+                    }
+                    Change offer = new Change(Change.Kind.CREATE, fit.standbySpec(), call.standbyWitness(), orderedBy);
+                    Link link = Transitions.createWriter(fit.writerSpec(), generation, offer);
+                    return call.dryRun()
+                            ? completedFuture(
+                                    new Operator.LinkInfo(link, fit.writer().topics()))
+                            : store(link, fit, orderedBy);
+                });
+    }
+
+    /** Checks that the clusters reach each other and the witness, and that each can take its side. */
+    static CompletableFuture<Fit> fit(Site site, PeerService peers, LinkSpec writerSpec, LinkSpec standbySpec) {
+        if (!site.absentBrokers().isEmpty()) {
+            throw new Refusal("The writer's brokers " + site.absentBrokers()
+                    + " are down, and every broker must learn of the link; start or unregister them first.");
+        }
+        Address standby = Address.peer(writerSpec);
+        return peers.probe(writerSpec)
+                .thenCompose(reached -> site.call(standby, new DriverCalls.ProbeAddresses(standbySpec), Site.LONG))
+                .thenCompose(
+                        reached -> site.call(Address.DRIVER, new Steps.InspectForLink(writerSpec, null), Site.LONG))
+                .thenCompose(writer -> site.call(standby, new Steps.InspectForLink(standbySpec, writer), Site.LONG)
+                        .thenApply(theirs -> new Fit(writerSpec, standbySpec, writer, theirs)));
+    }
+
+    private CompletableFuture<Operator.LinkInfo> store(Link link, Fit fit, String orderedBy) {
+        String summary = "Became the writer of a new link, created by " + orderedBy + ".";
+        Steps.PrepareLink standby = new Steps.PrepareLink(fit.standbySpec(), false, fit.writer());
+        Steps.PrepareLink writer = new Steps.PrepareLink(fit.writerSpec(), true, fit.standby());
+        return site.call(Address.peer(link.spec()), standby, Site.LONG.multipliedBy(2))
+                .thenCombine(site.call(Address.DRIVER, writer, Site.LONG.multipliedBy(2)), (one, other) -> other)
+                .thenCompose(prepared -> site.create(link, Logbook.note(site, link, "link-created", summary)))
+                .thenCompose(stored -> awaitStandby(link));
+    }
+
+    /** The same command again is not an error, since its first answer may have been lost. */
+    private CompletableFuture<Operator.LinkInfo> resume(Link present, Operator.CreateLink call) {
+        LinkSpec spec = present.spec();
+        LinkSpec asked = Specs.created(call, spec.id());
+        if (!present.state().inOffice()
+                || !spec.equals(Specs.seenFrom(asked, spec.peerClusterId(), asked.peerBootstrap(), asked.witness()))) {
+            throw new Refusal("This cluster already has a link '" + present.name()
+                    + "'; choose another name, or change it with 'twinlog link alter'.");
+        }
+        return awaitStandby(present);
+    }
+
+    private CompletableFuture<Operator.LinkInfo> awaitStandby(Link link) {
+        UUID id = link.spec().id();
+        return site.await(() -> !site.sees(id, state -> state.change() != null), Site.LONG)
+                .thenApply(ended -> {
+                    if (!ended) {
+                        throw new Refusal(
+                                "Link '" + link.name() + "' is stored here, but the standby has stopped answering; "
+                                        + "it will be given the link when it is back, unless you run 'twinlog link delete'.");
+                    }
+                    return site.describe(site.link(id)
+                            .orElseThrow(() -> new Refusal("The standby refused link '" + link.name()
+                                    + "'; 'twinlog history' gives its reason.")));
+                });
+    }
+}

@@ -1,0 +1,140 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.store.Json;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A link's reports and events. Each is stored in the same commit as the transition that it tells of, and reaches the
+ * history topic from there, so a driver that dies in between loses none.
+ */
+final class Logbook {
+    private static final String REPORT = "report";
+    private static final String OUTBOX = "outbox";
+
+    /** While the history topic is unavailable, the oldest events make room. */
+    private static final int MAX_WAITING = 32;
+
+    record Outbox(List<Event> events) {}
+
+    private final Site site;
+    private final Link link;
+    private final Map<String, String> attachments = new HashMap<>();
+
+    /** Begins the attachments of a commit that follows this state of the link. */
+    Logbook(Site site, Link link) {
+        this.site = site;
+        this.link = link;
+    }
+
+    /** The attachments for an event that needs no report. */
+    static Map<String, String> note(Site site, Link link, String kind, String summary) {
+        return new Logbook(site, link).add(event(site, link, kind, summary)).attachments();
+    }
+
+    static Event event(Site site, Link link, String kind, String summary) {
+        String id = link.spec().id() + "/" + kind + "/" + link.state().version();
+        return new Event(id, site.loop.wallMillis(), link.name(), link.generation(), kind, summary, List.of(), null);
+    }
+
+    /** The report is stored without its list of cuts, which {@link Cuts} holds in less space. */
+    Logbook report(FlipReport report) {
+        attachments.put(REPORT, Json.write(report));
+        String kind = Words.of(report.kind());
+        String summary = (report.kind() == FlipReport.Kind.REJOIN ? "Became the standby" : "Became the writer")
+                + " of generation " + report.generation() + " by " + kind + ", ordered by " + report.orderedBy()
+                + (report.vouched() ? ", who vouched that the old writer was dead." : ".");
+        String id = link.spec().id() + "/" + kind + "/" + report.generation();
+        return add(new Event(
+                id,
+                site.loop.wallMillis(),
+                link.name(),
+                report.generation(),
+                kind,
+                summary,
+                report.suffixes(),
+                report));
+    }
+
+    Logbook cuts(Cuts cuts) {
+        attachments.put(Cuts.KEY, Json.write(cuts));
+        return this;
+    }
+
+    Map<String, String> attachments() {
+        return attachments;
+    }
+
+    static List<Event> waiting(Site site, Link link) {
+        return site.cluster
+                .attachment(link.name(), OUTBOX, Outbox.class)
+                .map(Outbox::events)
+                .orElse(List.of());
+    }
+
+    /** The last flip's report as it is stored. */
+    static Optional<FlipReport> lastReport(Site site, Link link) {
+        return site.cluster.attachment(link.name(), REPORT, FlipReport.class);
+    }
+
+    static Optional<Cuts> cuts(Site site, Link link) {
+        return site.cluster
+                .attachment(link.name(), Cuts.KEY, Cuts.class)
+                .filter(cuts -> cuts.generation() == link.generation());
+    }
+
+    /** A stored report with its list of cuts. */
+    static FlipReport complete(Site site, Link link, FlipReport stored) {
+        return site.cluster
+                .attachment(link.name(), Cuts.KEY, Cuts.class)
+                .filter(cuts -> cuts.generation() == stored.generation() && stored.kind() != FlipReport.Kind.REJOIN)
+                .map(cuts -> Reports.withCuts(stored, cuts, site.cluster.topics(link.name())))
+                .orElse(stored);
+    }
+
+    /** Moves the waiting events to the history. Adding one raises the link's version, so none is cleared unseen. */
+    static CompletableFuture<Done> flush(Site site, Link link, Driver.Archive archive) {
+        List<CompletableFuture<Done>> written = new ArrayList<>();
+        for (Event event : waiting(site, link)) {
+            FlipReport report = event.report() == null ? null : complete(site, link, event.report());
+            written.add(archive.record(new Event(
+                    event.id(),
+                    event.timeMs(),
+                    event.link(),
+                    event.generation(),
+                    event.kind(),
+                    event.summary(),
+                    event.ranges(),
+                    report)));
+        }
+        return site.onLoop(Futures.all(written)).thenCompose(all -> site.store(link.at(), link, Map.of(OUTBOX, "")));
+    }
+
+    /** Deletes this cluster's side of a link. No outbox is left, so the event goes to the history directly. */
+    static CompletableFuture<Done> remove(Site site, Link link, Driver.Archive archive, String summary) {
+        Event event = event(site, link, "link-deleted", summary);
+        return site.remove(link).thenApply(removed -> {
+            archive.record(event);
+            return removed;
+        });
+    }
+
+    private Logbook add(Event event) {
+        List<Event> events = new ArrayList<>(waiting(site, link));
+        events.removeIf(earlier -> earlier.id().equals(event.id()));
+        events.add(event);
+        int from = Math.max(0, events.size() - MAX_WAITING);
+        attachments.put(OUTBOX, Json.write(new Outbox(events.subList(from, events.size()))));
+        return this;
+    }
+}

@@ -1,0 +1,153 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Ticket;
+import io.twinlog.core.report.FlipReport;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Answers the other cluster's driver. */
+final class PeerService {
+    private final Site site;
+    private final Pilots pilots;
+    private final Driver.Archive archive;
+
+    PeerService(Site site, Pilots pilots, Driver.Archive archive) {
+        this.site = site;
+        this.pilots = pilots;
+        this.archive = archive;
+    }
+
+    /** This cluster's side of the link whose other side a call carries. That is news too. */
+    Link own(Link theirs) {
+        Link own = site.link(theirs.spec().id())
+                .orElseThrow(() -> new Refusal("The other cluster has no link '" + theirs.name()
+                        + "'; delete it here with 'twinlog link delete', and create it again."));
+        pilots.contacts(own).hear(theirs);
+        return own;
+    }
+
+    CompletableFuture<DriverCalls.News> exchange(DriverCalls.TradeNews call) {
+        UUID id = call.link().spec().id();
+        Optional<Link> seen = site.link(id);
+        seen.ifPresent(own -> pilots.contacts(own).hear(call.link()));
+        return (call.fresh() ? site.read(id) : completedFuture(seen))
+                .thenApply(own -> new DriverCalls.News(own.orElse(null)));
+    }
+
+    /** Serves this cluster's own commands too. */
+    CompletableFuture<Done> probe(LinkSpec spec) {
+        String cluster = "Cluster " + site.cluster.clusterId();
+        LeaseCalls.AskWitness ping = new LeaseCalls.AskWitness(new LeaseCalls.Seat(spec.id(), -1), "", Ticket.LOWEST);
+        CompletableFuture<?> witness = site.call(new Address.Witness(spec.witness()), ping, Site.QUICK)
+                .exceptionally(failure -> {
+                    throw new Refusal(cluster + " cannot reach a witness at " + spec.witness() + " ("
+                            + Words.cause(failure) + "); start one with 'twinlog witness', or correct the address.");
+                });
+        return reachPeer(spec).thenCompose(greeted -> witness).thenApply(answered -> Done.DONE);
+    }
+
+    /** Gives the ID of the cluster at the peer's addresses, which must be the link's if it has pinned one. */
+    CompletableFuture<String> reachPeer(LinkSpec spec) {
+        Address peer =
+                new Address.Peer(spec.peerBootstrap(), spec.peerClusterId().isEmpty() ? null : spec.peerClusterId());
+        return site.call(peer, new DriverCalls.GreetCluster(), Site.LONG.dividedBy(3))
+                .handle((greeting, failure) -> {
+                    if (failure != null) {
+                        throw new Refusal("Cluster " + site.cluster.clusterId() + " cannot reach the other cluster at "
+                                + String.join(",", spec.peerBootstrap()) + " (" + Words.cause(failure)
+                                + "); check the addresses and the brokers' peer settings.");
+                    }
+                    return greeting.clusterId();
+                });
+    }
+
+    CompletableFuture<Done> takeOffer(Link standby) {
+        for (Link present : site.cluster.links()) {
+            if (present.spec().id().equals(standby.spec().id())) {
+                return completedFuture(Done.DONE);
+            }
+            if (present.name().equals(standby.name())) {
+                throw new Refusal("The standby already has a link '" + standby.name() + "'; choose another name.");
+            }
+        }
+        return site.create(standby, Logbook.note(site, standby, "link-created", "Became the standby of a new link."));
+    }
+
+    /** An old writer keeps its link, and so its fence, until an operator deletes it there. */
+    CompletableFuture<Done> drop(Link writer) {
+        return site.read(writer.spec().id()).thenCompose(found -> {
+            if (found.isEmpty()) {
+                return completedFuture(Done.DONE);
+            }
+            Link own = found.get();
+            if (!own.phase().mirrors() || own.generation() != writer.generation()) {
+                throw new Refusal("The other cluster is not the standby of link '" + own.name() + "'.");
+            }
+            return Logbook.remove(site, own, archive, "The link was deleted by its writer.");
+        });
+    }
+
+    CompletableFuture<DriverCalls.News> beginHandover(DriverCalls.BeginHandover call) {
+        Link link = own(call.standby());
+        Order underWay = link.state().order();
+        if (underWay != null && underWay.kind() == FlipReport.Kind.SWITCHOVER) {
+            return completedFuture(new DriverCalls.News(link));
+        }
+        checkReadyToHandOver(link, call.standby());
+        return (call.dryRun() ? completedFuture(link) : site.commit(Transitions.drain(link, call.order())))
+                .thenApply(DriverCalls.News::new);
+    }
+
+    private void checkReadyToHandOver(Link link, Link standby) {
+        LinkState state = link.state();
+        String writer = "The writer of link '" + link.name() + "'";
+        if (link.phase() != Phase.WRITING
+                || link.generation() != standby.generation()
+                || state.change() != null
+                || state.arming() == Arming.ANNOUNCING
+                || state.agreement().revision() != standby.state().agreement().revision()) {
+            throw new Refusal(
+                    writer + " is in the middle of another change; see 'twinlog status' there, and try again.");
+        }
+        if (Logbook.cuts(site, link).filter(cuts -> !cuts.pending().isEmpty()).isPresent()) {
+            throw new Refusal(
+                    writer + " has partitions that are closed since the last flip; start their brokers first.");
+        }
+        if (!site.absentBrokers().isEmpty()
+                && !pilots.contacts(link).witnessLine.answers()) {
+            throw new Refusal(writer + " cannot fence its absent brokers " + site.absentBrokers()
+                    + " without the witness; start them or the witness first.");
+        }
+    }
+
+    /** Taking the writer's term changes the standby's version, so that comes before the step that names the version. */
+    CompletableFuture<Done> catchUp(DriverCalls.CatchUp call) {
+        LinkState writer = call.writer().state();
+        UUID id = own(call.writer()).spec().id();
+        Predicate<LinkState> inStep = state -> state.phase() == Phase.FOLLOWING
+                && state.ticket().equals(writer.ticket())
+                && state.agreement().revision() == writer.agreement().revision();
+        return site.await(() -> site.sees(id, inStep), Site.QUICK).thenCompose(waited -> {
+            Link standby = site.link(id)
+                    .filter(link -> inStep.test(link.state()))
+                    .orElseThrow(() -> new NoAnswer("the standby is not following this switchover"));
+            return site.call(Address.DRIVER, new Steps.AdoptFinalPoint(standby.at(), call.point()), Site.LONG);
+        });
+    }
+}

@@ -1,0 +1,120 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives one link: starts the job that its stored state calls for, and reacts to news of the other side. */
+final class Pilot {
+    private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+
+    final Contacts contacts;
+    private final Site site;
+    private final UUID id;
+    private final Driver.Archive archive;
+    private @Nullable Job job;
+    private boolean reacting;
+    private boolean flushing;
+
+    Pilot(Site site, UUID id, Driver.Archive archive) {
+        this.site = site;
+        this.id = id;
+        this.archive = archive;
+        contacts = new Contacts(site, this::onNews);
+    }
+
+    @Nullable
+    String activity() {
+        return job == null ? null : job.activity();
+    }
+
+    /** @param heartbeat whether to trade news, and repeat what failed, even if the link has not changed */
+    void drive(Link link, boolean heartbeat) {
+        boolean changed =
+                job == null || job.link.state().version() != link.state().version();
+        if (changed || heartbeat) {
+            contacts.refresh(link);
+            flush(link);
+        }
+        if (changed) {
+            start(link);
+        }
+        react(link);
+    }
+
+    void stop() {
+        if (job != null) {
+            job.drop();
+            job = null;
+        }
+    }
+
+    private void start(Link link) {
+        Order order = link.state().order();
+        Timeline timeline = job != null && job.timeline.isFor(order) ? job.timeline : new Timeline(site.loop, order);
+        stop();
+        Job next = new Job(site, link, contacts, timeline);
+        job = next;
+        completedFuture(next).thenCompose(this::run).exceptionally(failure -> {
+            LOG.error("A link's job failed and starts again: link={} phase={}", link.name(), link.phase(), failure);
+            next.sleep(Site.QUICK).thenRun(this::stop);
+            return Done.DONE;
+        });
+    }
+
+    private CompletableFuture<Done> run(Job next) {
+        Order order = next.link.state().order();
+        CompletableFuture<?> work =
+                switch (next.link.phase()) {
+                    case WRITING -> new Upkeep(next, archive).run();
+                    case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order)).run();
+                    case REJOINING -> new Rejoin(next, archive).run();
+                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
+                    case DEPOSED, FOLLOWING -> completedFuture(Done.DONE);
+                };
+        return work.thenApply(ended -> Done.DONE);
+    }
+
+    private void onNews() {
+        if (job != null) {
+            site.link(id).ifPresent(this::react);
+        }
+        site.signal();
+    }
+
+    private void react(Link link) {
+        if (reacting) {
+            return;
+        }
+        Transitions.react(link, contacts.peer(), contacts.witnessFloor()).ifPresent(move -> {
+            reacting = true;
+            Map<String, String> event = move.to().phase() == Phase.DEPOSED
+                    ? Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".")
+                    : Map.of();
+            site.commit(move, event).whenComplete((stored, failure) -> {
+                reacting = false;
+                if (failure == null) {
+                    onNews();
+                }
+            });
+        });
+    }
+
+    private void flush(Link link) {
+        if (!flushing && !Logbook.waiting(site, link).isEmpty()) {
+            CompletableFuture<Done> flushed = Logbook.flush(site, link, archive);
+            flushing = true;
+            flushed.whenComplete((done, failure) -> flushing = false);
+        }
+    }
+}

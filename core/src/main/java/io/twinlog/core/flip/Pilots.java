@@ -1,0 +1,39 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.link.Link;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+
+/** The pilot of each link, for as long as this broker is the driver. */
+final class Pilots {
+    private final Site site;
+    private final Driver.Archive archive;
+    private final Map<UUID, Pilot> pilots = new LinkedHashMap<>();
+
+    Pilots(Site site, Driver.Archive archive) {
+        this.site = site;
+        this.archive = archive;
+    }
+
+    Pilot of(Link link) {
+        return pilots.computeIfAbsent(link.spec().id(), id -> new Pilot(site, id, archive));
+    }
+
+    Contacts contacts(Link link) {
+        return of(link).contacts;
+    }
+
+    void drive(boolean heartbeat) {
+        List<Link> links = site.cluster.isDriver() ? site.cluster.links() : List.of();
+        for (UUID id : List.copyOf(pilots.keySet())) {
+            if (links.stream().noneMatch(link -> link.spec().id().equals(id))) {
+                Objects.requireNonNull(pilots.remove(id)).stop();
+            }
+        }
+        links.forEach(link -> of(link).drive(link, heartbeat));
+        site.signal();
+    }
+}

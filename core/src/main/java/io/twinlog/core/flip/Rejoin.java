@@ -1,0 +1,91 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.report.FlipReport;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Makes a cluster in REJOINING a whole standby: an old writer, or the standby of a new or widened link. */
+final class Rejoin {
+    private final Job job;
+    private final Link link;
+    private final Driver.Archive archive;
+    private final Findings found = new Findings();
+
+    Rejoin(Job job, Driver.Archive archive) {
+        this.job = job;
+        this.link = job.link;
+        this.archive = archive;
+    }
+
+    /** It waits for the writer to open, so that its epoch jump does not slow the brokers that redirect clients. */
+    CompletableFuture<Link> run() {
+        LinkVersion at = link.at();
+        job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
+        return job.until(() -> !link.spec().paused()
+                        && job.contacts.peerIs(peer -> peer.inOffice() && peer.generation() == link.generation()))
+                .thenCompose(open -> job.phase(
+                        "raise_epochs",
+                        "raising leader epochs",
+                        () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(at), Site.LONG)))
+                .thenCompose(raised -> job.phase(
+                        "retire_transactions",
+                        "ending old transactions",
+                        () -> Rounds.coordinate(job, new Steps.RetireTransactions(at))))
+                .thenCompose(ended -> job.phase(
+                        "topics",
+                        "matching the writer's topics",
+                        () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(at, false), Site.LONG)
+                                .thenAccept(topics -> found.suffixes.addAll(topics.suffixes()))))
+                .thenCompose(matched -> reconcilePartitions())
+                .thenCompose(truncated -> job.phase(
+                        "groups",
+                        "replacing group offsets",
+                        () -> Rounds.coordinate(job, new Steps.ReconcileGroups(at))))
+                .thenCompose(replaced -> job.phase(
+                        "usable_point",
+                        "catching up to a recovery point",
+                        () -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(at), Site.LONG)))
+                .thenCompose(usable -> follow());
+    }
+
+    private CompletableFuture<Done> reconcilePartitions() {
+        Set<PartitionId> done = new HashSet<>();
+        return job.phase("partitions", "finding each partition's common prefix", () -> {
+            Set<PartitionId> partitions = Rounds.partitions(job.site, link);
+            Consumer<Steps.Reconciled> collect = answer -> {
+                done.addAll(answer.done());
+                found.suffixes.addAll(answer.suffixes());
+            };
+            Steps.ReconcilePartitions step = new Steps.ReconcilePartitions(link.at(), false);
+            return Rounds.ask(job.site, step, Site.LONG, collect, () -> done.containsAll(partitions));
+        });
+    }
+
+    /** The history also has what was dropped under an earlier driver or leader. */
+    private CompletableFuture<Link> follow() {
+        Order order = link.state().order();
+        if (order == null || order.kind() != FlipReport.Kind.REJOIN) {
+            return job.commit(Transitions.follow(link));
+        }
+        return job.retry(() -> job.site.onLoop(archive.events(link.name()))).thenCompose(events -> {
+            events.stream()
+                    .filter(event -> event.generation() == link.generation()
+                            && event.kind().equals("truncation"))
+                    .forEach(event -> found.suffixes.addAll(event.ranges()));
+            FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.phaseMs());
+            return job.commit(
+                    Transitions.follow(link),
+                    () -> new Logbook(job.site, link).report(report).attachments());
+        });
+    }
+}

@@ -1,0 +1,86 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Steps that go to every live broker, each of which does the part that it leads. */
+final class Rounds {
+    private Rounds() {}
+
+    /**
+     * Asks every live broker once. It ends as soon as the answers are enough, so that a broker that has died unnoticed
+     * holds up no step that others have taken over. Otherwise it fails when all have had their say.
+     */
+    static <R> CompletableFuture<Done> ask(
+            Site site, Call<R> step, Duration timeout, Consumer<R> collect, BooleanSupplier enough) {
+        CompletableFuture<Done> outcome = new CompletableFuture<>();
+        List<CompletableFuture<Done>> answers = new ArrayList<>();
+        for (int id : new TreeSet<>(site.cluster.liveBrokers())) {
+            answers.add(site.call(new Address.Broker(id), step, timeout).handle((answer, failure) -> {
+                if (failure != null) {
+                    throw new NoAnswer("broker " + id + ": " + Words.cause(failure));
+                }
+                if (!outcome.isDone()) {
+                    collect.accept(answer);
+                    if (enough.getAsBoolean()) {
+                        outcome.complete(Done.DONE);
+                    }
+                }
+                return Done.DONE;
+            }));
+        }
+        Futures.all(answers)
+                .whenComplete((all, failure) -> outcome.completeExceptionally(
+                        failure != null ? failure : new NoAnswer("some partitions are not ready, or have no leader")));
+        return outcome;
+    }
+
+    /** Asks every live broker once, and fails if one of them does. */
+    static <R> CompletableFuture<List<R>> askAll(Site site, Call<R> step, Duration timeout) {
+        return Futures.all(new TreeSet<>(site.cluster.liveBrokers())
+                .stream()
+                        .map(id -> site.call(new Address.Broker(id), step, timeout))
+                        .toList());
+    }
+
+    /** Repeats a coordinators' step until it is done for each of their partitions, and gives the names they report. */
+    static CompletableFuture<List<String>> coordinate(Job job, Call<Steps.Coordinated> step) {
+        Set<Integer> done = new HashSet<>();
+        Set<String> names = new TreeSet<>();
+        AtomicInteger total = new AtomicInteger();
+        Consumer<Steps.Coordinated> collect = answer -> {
+            done.addAll(answer.done());
+            names.addAll(answer.names());
+            total.accumulateAndGet(answer.total(), Math::max);
+        };
+        return job.retry(() -> ask(job.site, step, Site.LONG, collect, () -> done.size() >= total.get()))
+                .thenApply(complete -> List.copyOf(names));
+    }
+
+    static Set<PartitionId> partitions(Site site, Link link) {
+        Set<PartitionId> all = new HashSet<>();
+        for (LocalCluster.Topic topic : site.cluster.topics(link.name())) {
+            for (int index = 0; index < topic.partitions(); index++) {
+                all.add(new PartitionId(topic.id(), index));
+            }
+        }
+        return all;
+    }
+}

@@ -1,0 +1,198 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.LinkVersion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a driver works with: calls and waits that end on its loop, and its broker's view of the metadata. */
+final class Site {
+    /** For a call that only reads, or writes one record. */
+    static final Duration QUICK = Duration.ofSeconds(2);
+
+    /** For a step that works on every partition. */
+    static final Duration LONG = Duration.ofSeconds(15);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+
+    /** A compare-and-set that lost: the link had changed, and nothing was stored. */
+    static final class Overtaken extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        Overtaken(String link) {
+            super("Link '" + link + "' changed meanwhile; try again.", null, false, false);
+        }
+    }
+
+    private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> met) {}
+
+    final Loop loop;
+    final LocalCluster cluster;
+    final Supplier<UUID> randomIds;
+    private final Network network;
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    Site(Network network, Loop loop, LocalCluster cluster, Supplier<UUID> randomIds) {
+        this.network = network;
+        this.loop = loop;
+        this.cluster = cluster;
+        this.randomIds = randomIds;
+    }
+
+    <R> CompletableFuture<R> call(Address to, Call<R> call, Duration timeout) {
+        return onLoop(network.call(to, call, timeout));
+    }
+
+    <R> CompletableFuture<R> onLoop(CompletableFuture<R> future) {
+        return future.whenCompleteAsync((result, failure) -> {}, loop);
+    }
+
+    /** Ends with true as soon as news makes the condition hold, or with false at the limit. */
+    CompletableFuture<Boolean> await(BooleanSupplier condition, Duration limit) {
+        if (condition.getAsBoolean()) {
+            return completedFuture(true);
+        }
+        Waiter waiter = new Waiter(condition, new CompletableFuture<>());
+        waiters.add(waiter);
+        loop.schedule(limit, () -> {
+            if (waiters.remove(waiter)) {
+                waiter.met().complete(condition.getAsBoolean());
+            }
+        });
+        return waiter.met();
+    }
+
+    /** Says that something a waiter may be looking at has changed. */
+    void signal() {
+        for (Waiter waiter : List.copyOf(waiters)) {
+            if (waiter.condition().getAsBoolean() && waiters.remove(waiter)) {
+                loop.execute(() -> waiter.met().complete(true));
+            }
+        }
+    }
+
+    Optional<Link> link(UUID id) {
+        return withId(cluster.links(), id);
+    }
+
+    /** Whether this broker sees the link, and in such a state. */
+    boolean sees(UUID id, Predicate<LinkState> test) {
+        return link(id).map(Link::state).filter(test).isPresent();
+    }
+
+    /** The link that an operator means. */
+    Link named(@Nullable String name) {
+        List<Link> links = cluster.links();
+        List<Link> meant = links.stream()
+                .filter(link -> name == null || link.name().equals(name))
+                .toList();
+        if (meant.size() == 1) {
+            return meant.get(0);
+        }
+        if (links.isEmpty()) {
+            throw new Refusal("This cluster has no link; make one with 'twinlog link create'.");
+        }
+        String names = links.stream().map(Link::name).sorted().collect(Collectors.joining(", "));
+        throw new Refusal((name == null ? "This cluster has several links" : "This cluster has no link '" + name + "'")
+                + "; give --link with one of: " + names + ".");
+    }
+
+    Operator.LinkInfo describe(Link link) {
+        return new Operator.LinkInfo(link(link.spec().id()).orElse(link), cluster.topics(link.name()));
+    }
+
+    /** The brokers that are registered but fenced. */
+    Set<Integer> absentBrokers() {
+        Set<Integer> absent = new TreeSet<>(cluster.registeredBrokers());
+        absent.removeAll(cluster.liveBrokers());
+        return absent;
+    }
+
+    /** The link as it is now, by a linearizable read. */
+    CompletableFuture<Optional<Link>> read(UUID id) {
+        return call(Address.CONTROLLER, new Store.ReadLinks(), QUICK).thenApply(read -> withId(read.links(), id));
+    }
+
+    CompletableFuture<Link> commit(Transitions.Move move, Map<String, String> attachments) {
+        return store(move.from().at(), move.to(), attachments).thenApply(done -> {
+            LinkState state = move.to().state();
+            LOG.info(
+                    "Link changed: link={} phase={} generation={} term={} arming={} version={} reason=\"{}\"",
+                    move.to().name(),
+                    state.phase(),
+                    state.generation(),
+                    state.term(),
+                    state.arming(),
+                    state.version(),
+                    move.reason());
+            return move.to();
+        });
+    }
+
+    CompletableFuture<Link> commit(Transitions.Move move) {
+        return commit(move, Map.of());
+    }
+
+    CompletableFuture<Done> create(Link link, Map<String, String> attachments) {
+        return store(new LinkVersion(link.name(), link.spec().id(), 0), link, attachments);
+    }
+
+    CompletableFuture<Done> remove(Link link) {
+        return store(link.at(), null, Map.of());
+    }
+
+    /** Ends only once this broker sees the outcome, so that whatever comes next starts from it. */
+    CompletableFuture<Done> store(LinkVersion expected, @Nullable Link next, Map<String, String> attachments) {
+        return call(Address.CONTROLLER, new Store.CommitLink(expected, next, attachments), LONG.dividedBy(3))
+                .thenCompose(result -> await(() -> caughtUp(expected.id(), result.current()), QUICK)
+                        .thenApply(seen -> {
+                            if (!result.applied()) {
+                                throw new Overtaken(expected.name());
+                            }
+                            return Done.DONE;
+                        }));
+    }
+
+    private boolean caughtUp(UUID id, @Nullable Link current) {
+        return current == null
+                ? link(id).isEmpty()
+                : sees(
+                        current.spec().id(),
+                        state -> state.version() >= current.state().version());
+    }
+
+    private static Optional<Link> withId(List<Link> links, UUID id) {
+        for (Link link : links) {
+            if (link.spec().id().equals(id)) {
+                return Optional.of(link);
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,233 @@
+package io.twinlog.core.flip;
+
+import static io.twinlog.core.link.Phase.DEPOSED;
+import static io.twinlog.core.link.Phase.DRAINING;
+import static io.twinlog.core.link.Phase.FENCED;
+import static io.twinlog.core.link.Phase.FOLLOWING;
+import static io.twinlog.core.link.Phase.PROMOTING;
+import static io.twinlog.core.link.Phase.REJOINING;
+import static io.twinlog.core.link.Phase.WRITING;
+
+import io.twinlog.core.link.Agreement;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Change;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Ticket;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every change of a link's state. Each is stored by compare-and-set before anything acts on it.
+ *
+ * <pre>
+ * from                       to         when
+ * (none)                     WRITING    link create, on the writer
+ * (none)                     REJOINING  the writer offers the new link
+ * WRITING                    DRAINING   the standby asks for a switchover
+ * DRAINING                   FENCED     open transactions have had their grace; the term rises
+ * DRAINING, FENCED           WRITING    the switchover's time ran out
+ * FENCED                     REJOINING  the standby holds the final point: handed over; the generation rises
+ * WRITING, DRAINING, FENCED  DEPOSED    the standby or the witness shows a later generation
+ * DEPOSED                    REJOINING  the operator's rejoin; it takes the writer's generation
+ * REJOINING                  FOLLOWING  it has reconciled, and holds a usable point
+ * FOLLOWING                  REJOINING  the link's topics or groups changed
+ * FOLLOWING                  PROMOTING  the writer handed over, or the operator's failover: the seal
+ * PROMOTING                  WRITING    the cuts are made and no old lease is left; the generation rises
+ *
+ * The writer's arming: ANNOUNCING -> SOLO -> ARMING -> ARMED -> DISARMING -> ANNOUNCING.
+ * A promotion begins at SOLO, and continue-alone goes back there. Leaving ARMED always raises the term.
+ * </pre>
+ */
+final class Transitions {
+    private Transitions() {}
+
+    /** A link's next state, and the reason for the log. */
+    record Move(Link from, Link to, String reason) {}
+
+    static Link createWriter(LinkSpec spec, int generation, Change offer) {
+        Agreement agreement = new Agreement(0, 0, offer.peerWitness());
+        return new Link(spec, new LinkState(1, WRITING, generation, 0, Arming.ANNOUNCING, agreement, null, offer));
+    }
+
+    static Link createStandby(LinkSpec spec, Link writer) {
+        Agreement agreement = new Agreement(0, 0, writer.spec().witness());
+        return new Link(spec, new LinkState(1, REJOINING, writer.generation(), 0, Arming.SOLO, agreement, null, null));
+    }
+
+    static Move offered(Link link) {
+        return new Draft(link, WRITING).change(null).because("the standby has the link");
+    }
+
+    static Move drain(Link link, Order order) {
+        return new Draft(link, WRITING).phase(DRAINING).order(order).because("switchover by " + order.orderedBy());
+    }
+
+    static Move fence(Link link) {
+        return new Draft(link, DRAINING).phase(FENCED).raiseTerm().because("transactions have had their grace");
+    }
+
+    static Move reopen(Link link) {
+        return new Draft(link, DRAINING, FENCED).phase(WRITING).order(null).because("the switchover timed out");
+    }
+
+    static Move handOver(Link link, Order timed) {
+        return new Draft(link, FENCED)
+                .phase(REJOINING)
+                .begin(link.generation() + 1)
+                .order(timed)
+                .because("the standby holds the final point");
+    }
+
+    /** Also from PROMOTING, where the operator's word takes the place of a witness that was lost half-way. */
+    static Move seal(Link link, Order order) {
+        return new Draft(link, FOLLOWING, PROMOTING)
+                .phase(PROMOTING)
+                .arming(Arming.SOLO)
+                .order(order)
+                .because(Words.of(order.kind()) + " by " + order.orderedBy());
+    }
+
+    static Move open(Link link) {
+        return new Draft(link, PROMOTING)
+                .phase(WRITING)
+                .begin(link.generation() + 1)
+                .order(null)
+                .because("the cuts are made and the old writer is fenced");
+    }
+
+    static Move cutLate(Link link) {
+        return new Draft(link, WRITING).because("partitions that were pending are cut");
+    }
+
+    static Move rejoin(Link link, Link writer, Order order) {
+        return new Draft(link, DEPOSED)
+                .phase(REJOINING)
+                .begin(writer.generation())
+                .copySettings(writer)
+                .order(order)
+                .because("rejoin by " + order.orderedBy());
+    }
+
+    static Move follow(Link link) {
+        return new Draft(link, REJOINING).phase(FOLLOWING).order(null).because("reconciled, with a usable point");
+    }
+
+    static Move advanceArming(Link link) {
+        Draft draft = new Draft(link, WRITING);
+        return switch (link.state().arming()) {
+            case ANNOUNCING -> draft.arming(Arming.SOLO).because("every broker knows the link");
+            case SOLO -> draft.arming(Arming.ARMING).because("others can grant the leases");
+            case ARMING -> draft.arming(Arming.ARMED).because("its own last lease has run out");
+            case ARMED, DISARMING -> throw new IllegalStateException("already armed: " + link);
+        };
+    }
+
+    static Move continueAlone(Link link, String orderedBy) {
+        return new Draft(link, WRITING, DRAINING, FENCED)
+                .phase(WRITING)
+                .order(null)
+                .arming(Arming.SOLO)
+                .raiseTerm()
+                .because(orderedBy + " vouched that the standby is dead");
+    }
+
+    /** An ALTER must first take the right to promote away. A DELETE does that by removing the standby's link. */
+    static Move requestChange(Link link, Change change) {
+        Draft draft = new Draft(link, WRITING).change(change);
+        if (change.kind() == Change.Kind.ALTER && link.state().arming() == Arming.ARMED) {
+            draft.arming(Arming.DISARMING).raiseTerm();
+        }
+        return draft.because(Words.of(change.kind()) + " by " + change.orderedBy());
+    }
+
+    static Move applyChange(Link link, Change change) {
+        Agreement before = link.state().agreement();
+        int revision = before.revision() + 1;
+        boolean sameWitness = change.spec().witness().equals(link.spec().witness())
+                && change.peerWitness().equals(before.peerWitness());
+        return new Draft(link, WRITING)
+                .settings(
+                        Specs.withPeer(change.spec(), link.spec().peerBootstrap()),
+                        new Agreement(
+                                revision, sameWitness ? before.witnessRevision() : revision, change.peerWitness()))
+                .arming(Arming.ANNOUNCING)
+                .change(null)
+                .because("the standby cannot be promoted, so the settings may change");
+    }
+
+    /** Changes shared settings that no promise rests on. */
+    static Move tune(Link link, LinkSpec spec, String orderedBy) {
+        Agreement before = link.state().agreement();
+        return new Draft(link, WRITING)
+                .settings(spec, new Agreement(before.revision() + 1, before.witnessRevision(), before.peerWitness()))
+                .because("alter by " + orderedBy);
+    }
+
+    static Move readdress(Link link, List<String> peerBootstrap, String orderedBy) {
+        return new Draft(link, Phase.values())
+                .settings(
+                        Specs.withPeer(link.spec(), peerBootstrap), link.state().agreement())
+                .because("new peer addresses by " + orderedBy);
+    }
+
+    /**
+     * What a cluster does by itself on hearing of the others. Every rule rests on a fact that stays true once
+     * committed, so the news may be of any age.
+     */
+    static Optional<Move> react(Link link, @Nullable Link peer, Ticket witnessFloor) {
+        LinkState own = link.state();
+        if (own.inOffice()) {
+            Ticket highest =
+                    peer == null ? witnessFloor : witnessFloor.max(peer.state().ticket());
+            return highest.generation() <= own.generation()
+                    ? Optional.empty()
+                    : Optional.of(new Draft(link, WRITING, DRAINING, FENCED)
+                            .phase(DEPOSED)
+                            .order(null)
+                            .change(null)
+                            .because("the other cluster has sealed generation " + own.generation()));
+        }
+        if (peer == null || !own.phase().mirrors()) {
+            return Optional.empty();
+        }
+        Order order = peer.state().order();
+        if (own.phase() == FOLLOWING
+                && peer.generation() == own.generation() + 1
+                && peer.phase() == REJOINING
+                && order != null) {
+            return Optional.of(seal(link, order));
+        }
+        return peer.state().inOffice() && peer.generation() == own.generation()
+                ? copyWriter(link, peer)
+                : Optional.empty();
+    }
+
+    /** Within a term the writer only moves towards ARMED, so old news can neither arm nor disarm wrongly. */
+    private static Optional<Move> copyWriter(Link link, Link writer) {
+        LinkState own = link.state();
+        LinkState theirs = writer.state();
+        boolean armed = theirs.arming() == Arming.ARMED;
+        boolean newTerm =
+                theirs.term() > own.term() || (theirs.term() == own.term() && armed && own.arming() != Arming.ARMED);
+        boolean newSettings = theirs.agreement().revision() > own.agreement().revision();
+        if (!newTerm && !newSettings) {
+            return Optional.empty();
+        }
+        Draft draft = new Draft(link, REJOINING, FOLLOWING);
+        if (newTerm) {
+            draft.term(theirs.term()).arming(armed ? Arming.ARMED : Arming.SOLO);
+        }
+        if (newSettings) {
+            draft.copySettings(writer);
+            if (!Specs.sameMembers(link.spec(), writer.spec())) {
+                draft.phase(REJOINING);
+            }
+        }
+        return Optional.of(draft.because(newSettings ? "the writer changed the settings" : "news of the writer"));
+    }
+}

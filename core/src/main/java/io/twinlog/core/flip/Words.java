@@ -1,0 +1,38 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.link.Link;
+import java.util.Locale;
+
+/** Phrases that several messages share. */
+final class Words {
+    private Words() {}
+
+    static String of(Enum<?> kind) {
+        return kind.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Another error as part of a sentence. */
+    static String cause(Throwable failure) {
+        String message = Futures.message(failure);
+        return message.endsWith(".") ? message.substring(0, message.length() - 1) : message;
+    }
+
+    static Refusal peerSilent(Link link, Throwable failure, String nextStep) {
+        return new Refusal("The other cluster of link '" + link.name() + "' does not answer (" + cause(failure) + "); "
+                + nextStep + ".");
+    }
+
+    /** Why a cluster that is not at rest as the writer cannot do what the writer does. */
+    static Refusal notWriting(Link link) {
+        String state =
+                switch (link.phase()) {
+                    case WRITING -> "is being changed; wait until 'twinlog status' shows that this has ended";
+                    case DRAINING, FENCED, PROMOTING -> "is in the middle of a flip; wait until it has ended";
+                    case DEPOSED -> "has a later writer than this cluster; run 'twinlog rejoin' here first";
+                    case REJOINING, FOLLOWING -> "has this cluster as its standby; run the command on the writer";
+                };
+        return new Refusal("Link '" + link.name() + "' " + state + ".");
+    }
+}

@@ -1,0 +1,61 @@
+package io.twinlog.core.lease;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Ticket;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that give out leases and take them back. */
+public interface LeaseCalls {
+    /** To any broker of the standby. */
+    record AskStandby(UUID link, Ticket ticket) implements Call<Grant> {}
+
+    /** @param peerClusterId the other cluster, which must have introduced itself */
+    record AskWitness(Seat seat, String peerClusterId, Ticket ticket) implements Call<Grant> {}
+
+    record Grant(boolean granted) {}
+
+    /** A link at its witness. A change of witness makes a new seat, so no earlier introduction counts for it. */
+    record Seat(UUID link, int witnessRevision) {
+        public static Seat of(Link link) {
+            return new Seat(link.spec().id(), link.state().agreement().witnessRevision());
+        }
+    }
+
+    /**
+     * To the witness: raises its floor to a cluster's committed ticket.
+     *
+     * @param alone whether the cluster writes on its own leases
+     * @param boot set only if the cluster's state was read, linearizably, after the witness named this boot; that makes
+     *     the call an introduction
+     */
+    record TellWitness(
+            Seat seat,
+            String clusterId,
+            Ticket floor,
+            boolean alone,
+            @Nullable UUID boot) implements Call<Standing> {
+        public TellWitness {
+            Objects.requireNonNull(clusterId);
+        }
+
+        public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
+            LinkState state = link.state();
+            boolean alone = state.inOffice() && state.arming().grantsItself();
+            return new TellWitness(Seat.of(link), clusterId, state.ticket(), alone, boot);
+        }
+    }
+
+    /**
+     * All that the witness knows of a link.
+     *
+     * @param boot new each time that the witness has forgotten the link
+     * @param heard the clusters that have introduced themselves since then
+     * @param aloneAt the highest ticket under which a writer said that it grants its own leases
+     */
+    record Standing(UUID boot, Ticket floor, Set<String> heard, Ticket aloneAt) {}
+}

@@ -1,0 +1,132 @@
+package io.twinlog.core.lease;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.lease.LeaseCalls.AskStandby;
+import io.twinlog.core.lease.LeaseCalls.AskWitness;
+import io.twinlog.core.lease.LeaseCalls.Grant;
+import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Ticket;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * One broker's part in leases: it renews its own, and grants the other cluster's.
+ *
+ * <p>The witness is asked first, since its answer costs nothing. The standby and the own controller must read their
+ * metadata logs, so they are asked only while the witness is not granting.
+ */
+public final class LeaseKeeper {
+    private static final Duration RENEW_EVERY = Duration.ofMillis(500);
+    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
+
+    private record Lease(int generation, long untilNanos) {
+        Lease later(Lease other) {
+            boolean mine =
+                    generation != other.generation ? generation > other.generation : untilNanos - other.untilNanos > 0;
+            return mine ? this : other;
+        }
+    }
+
+    private final Network network;
+    private final Loop loop;
+    private final LocalCluster cluster;
+    private final Map<UUID, Lease> leases = new ConcurrentHashMap<>();
+    /** The links whose last request the witness has granted. */
+    private final Set<UUID> witnessGranted = ConcurrentHashMap.newKeySet();
+
+    private final Map<UUID, Ticket> lastShown = new HashMap<>();
+
+    public LeaseKeeper(Network network, Loop loop, LocalCluster cluster) {
+        this.network = network;
+        this.loop = loop;
+        this.cluster = cluster;
+    }
+
+    /** Whether this broker may, at this instant, write the link's generation. For any thread; it takes no lock. */
+    public boolean holds(UUID link, int generation) {
+        Lease lease = leases.get(link);
+        return lease != null && lease.generation() == generation && lease.untilNanos() - loop.nanos() > 0;
+    }
+
+    public void start() {
+        loop.execute(this::tick);
+    }
+
+    /** Asks at once under each new ticket. For any thread. */
+    public void metadataChanged() {
+        loop.execute(() -> {
+            for (Link link : cluster.links()) {
+                if (!link.state().ticket().equals(lastShown.get(link.spec().id()))) {
+                    witnessGranted.remove(link.spec().id());
+                    renew(link);
+                }
+            }
+        });
+    }
+
+    public CompletableFuture<Grant> grant(AskStandby ask) {
+        return decide(ask.link(), state -> LeaseRules.standbyGrants(state, ask.ticket()));
+    }
+
+    private void tick() {
+        loop.schedule(RENEW_EVERY, this::tick);
+        Set<UUID> present = new HashSet<>();
+        for (Link link : cluster.links()) {
+            present.add(link.spec().id());
+            renew(link);
+        }
+        leases.keySet().retainAll(present);
+        witnessGranted.retainAll(present);
+        lastShown.keySet().retainAll(present);
+    }
+
+    private void renew(Link link) {
+        if (!LeaseRules.wantsLease(link.state())) {
+            return;
+        }
+        LinkSpec spec = link.spec();
+        Ticket ticket = link.state().ticket();
+        lastShown.put(spec.id(), ticket);
+        Lease asked = new Lease(ticket.generation(), loop.nanos() + LeaseRules.LEASE.toNanos());
+        Consumer<Grant> keep = grant -> {
+            if (grant.granted()) {
+                leases.merge(spec.id(), asked, Lease::later);
+            }
+        };
+        if (!witnessGranted.remove(spec.id())) {
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket), ASK_TIMEOUT)
+                    .thenAccept(keep);
+            if (link.state().arming().grantsItself()) {
+                decide(spec.id(), state -> LeaseRules.ownGrants(state, ticket)).thenAccept(keep);
+            }
+        }
+        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket);
+        network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAccept(keep.andThen(grant -> {
+            if (grant.granted()) {
+                witnessGranted.add(spec.id());
+            }
+        }));
+    }
+
+    /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
+    private CompletableFuture<Grant> decide(UUID id, Predicate<LinkState> rule) {
+        return network.call(Address.CONTROLLER, new Store.ReadLinks(), ASK_TIMEOUT)
+                .thenApply(read -> new Grant(read.links().stream()
+                        .anyMatch(link -> link.spec().id().equals(id) && rule.test(link.state()))));
+    }
+}

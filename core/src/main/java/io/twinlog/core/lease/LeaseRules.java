@@ -1,0 +1,36 @@
+package io.twinlog.core.lease;
+
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Ticket;
+import java.time.Duration;
+
+/** How long a lease lasts, and when a cluster may grant one. The witness's rule is in {@link WitnessLedger}. */
+public final class LeaseRules {
+    /** Counted on the broker's monotonic clock from when it asked. */
+    public static final Duration LEASE = Duration.ofSeconds(4);
+
+    /** Outlasts any lease asked for before it began, though two clocks' rates differ by up to 2%. */
+    public static final Duration WAIT = LEASE.plusMillis(80);
+
+    private LeaseRules() {}
+
+    /** A new writer's brokers get their first lease during the promotion, so that it opens without a gap. */
+    static boolean wantsLease(LinkState state) {
+        return state.inOffice() || state.phase() == Phase.PROMOTING;
+    }
+
+    /** Whether a cluster in this state grants to its own brokers. The state must come from a linearizable read. */
+    static boolean ownGrants(LinkState own, Ticket ticket) {
+        return wantsLease(own) && own.arming().grantsItself() && isCurrent(own, ticket);
+    }
+
+    /** Whether a cluster in this state grants to the other's brokers. The state must come from a linearizable read. */
+    static boolean standbyGrants(LinkState standby, Ticket ticket) {
+        return standby.phase().mirrors() && isCurrent(standby, ticket);
+    }
+
+    private static boolean isCurrent(LinkState state, Ticket ticket) {
+        return ticket.generation() == state.ticket().generation() && ticket.atLeast(state.ticket());
+    }
+}

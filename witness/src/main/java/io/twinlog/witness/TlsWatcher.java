@@ -1,0 +1,30 @@
+package io.twinlog.witness;
+
+import java.security.GeneralSecurityException;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.Refusal;
+import javax.net.ssl.SSLContext;
+
+/** Notices when certificates or their passwords have been replaced. */
+final class TlsWatcher {
+    /** @param context null for plain HTTP */
+    record Loaded(String fingerprint, @Nullable SSLContext context) {}
+
+    private TlsWatcher() {}
+
+    /** What the settings now name. It is the earlier one, by identity, if nothing has changed. */
+    static Loaded load(Map<String, String> settings, @Nullable Loaded earlier) {
+        try {
+            TlsSettings tls = TlsSettings.from(settings).orElse(null);
+            String fingerprint = tls == null ? "" : tls.fingerprint();
+            return earlier != null && earlier.fingerprint().equals(fingerprint)
+                    ? earlier
+                    : new Loaded(fingerprint, tls == null ? null : tls.context());
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw new Refusal("The key store or trust store for the witness cannot be read (" + e
+                    + "); check the ssl.* locations and passwords.");
+        }
+    }
+}

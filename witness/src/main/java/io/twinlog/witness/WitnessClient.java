@@ -1,0 +1,76 @@
+package io.twinlog.witness;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.Futures;
+import java.util.Map;
+import io.twinlog.core.call.NoAnswer;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.store.Packet;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Reply;
+import javax.net.ssl.SSLContext;
+import java.util.function.Supplier;
+import java.net.URI;
+
+import java.net.ConnectException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+
+/** Sends calls to witnesses. No call blocks its caller. */
+public final class WitnessClient {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Supplier<Map<String, String>> settings;
+    private TlsWatcher.Loaded tls;
+    private volatile HttpClient http;
+
+    /** @param settings the {@link TlsSettings#NAMES}, or none for plain HTTP */
+    public WitnessClient(Supplier<Map<String, String>> settings) {
+        this.settings = settings;
+        tls = TlsWatcher.load(settings.get(), null);
+        http = connect(tls.context());
+    }
+
+    /** Takes up replaced certificates. If they cannot be read it throws, and the old ones stay in use. */
+    public synchronized void reload() {
+        TlsWatcher.Loaded now = TlsWatcher.load(settings.get(), tls);
+        if (now != tls) {
+            http = connect(now.context());
+            tls = now;
+        }
+    }
+
+    public <R> CompletableFuture<R> call(Address.Witness to, Call<R> call, Duration timeout) {
+        HttpRequest request = HttpRequest.newBuilder(callUri(to.url()))
+                .timeout(timeout)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Packet.write(Envelope.of(call, timeout, null))))
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).handle((response, failure) -> {
+            if (failure != null) {
+                throw new NoAnswer(Futures.cause(failure) instanceof ConnectException ? "cannot connect" : Futures.message(failure));
+            }
+            if (response.statusCode() != 200) {
+                throw new NoAnswer("something else answers there, with HTTP status " + response.statusCode());
+            }
+            return Packet.read(response.body(), Reply.class).open(call);
+        });
+    }
+
+    private static URI callUri(String url) {
+        if (!url.matches("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(:[0-9]{1,5})?/?")) {
+            throw new Refusal("a witness's address has the form https://HOST:PORT");
+        }
+        return URI.create(url).resolve(WitnessServer.CALL_PATH);
+    }
+
+    private static HttpClient connect(@Nullable SSLContext tls) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        return (tls == null ? builder : builder.sslContext(tls)).build();
+    }
+}
