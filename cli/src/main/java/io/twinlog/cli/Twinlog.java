@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.cli.quarantine.QuarantineCommands;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -37,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             FlipCommand.Rejoin.class,
             ContinueAloneCommand.class,
             HistoryCommand.class,
+            QuarantineCommands.class,
             SandboxCommands.class,
             CompletionCommand.class,
         })
