@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.agent.point.RecoveryPoints;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,6 +21,7 @@ final class Components {
         // Mirroring.
 
         // The recovery point.
+        all.add(new RecoveryPoints(broker));
 
         // Groups.
 

@@ -16,11 +16,66 @@ enum Hook {
     /** Checks the lease again before an acknowledgement, and rewrites answers. */
     RESPONSE("kafka.network.RequestChannel", "sendResponse", 2, "broker.BrokerAdvice$Respond"),
 
-// The controller.
+    // The controller.
 
-// Mirroring.
+    // Mirroring.
 
-// The recovery point.
+    // The recovery point.
+    /** Holds a decided transaction's markers for a recovery point, or while the link may not be written. */
+    MARKERS(
+            "kafka.coordinator.transaction.TransactionMarkerChannelManager",
+            "addTxnMarkersToSend",
+            4,
+            "point.PointAdvice$SendMarkers"),
+    /** Learns that a transaction's markers have all landed. */
+    TRANSACTION_STATE(
+            "org.apache.kafka.coordinator.transaction.TransactionMetadata",
+            "completeTransitionTo",
+            1,
+            "point.PointAdvice$Transition"),
+    /** Refuses a transaction that would span links. */
+    TRANSACTION_SPAN(
+            "kafka.coordinator.transaction.TransactionCoordinator",
+            "handleAddPartitionsToTransaction",
+            7,
+            "point.PointAdvice$AddPartitions"),
+    /** Notes each commit marker that a standby replica appends. */
+    COMMIT_APPENDED(
+            "org.apache.kafka.storage.internals.log.ProducerStateManager",
+            "completeTxn",
+            1,
+            "point.PointAdvice$Completed"),
+    /** Forgets the markers that a truncation removes. */
+    COMMITS_TRUNCATED(
+            "org.apache.kafka.storage.internals.log.UnifiedLog", "truncateTo", 1, "point.PointAdvice$Truncated"),
+    /** The same, when the whole log goes. */
+    COMMITS_DROPPED(
+            "org.apache.kafka.storage.internals.log.UnifiedLog",
+            "truncateFullyAndStartAt",
+            2,
+            "point.PointAdvice$Truncated"),
+    /** Holds the standby's last stable offset at what a failover would keep. */
+    STABLE_OFFSET(
+            "org.apache.kafka.storage.internals.log.UnifiedLog",
+            "lastStableOffset",
+            0,
+            "point.PointAdvice$StableOffset"),
+    /** The same, for read-committed fetches. */
+    STABLE_BOUND(
+            "org.apache.kafka.storage.internals.log.UnifiedLog",
+            "fetchLastStableOffsetMetadata",
+            0,
+            "point.PointAdvice$StableBound"),
+    /** Holds the standby's other readers. */
+    READ_BOUND("org.apache.kafka.storage.internals.log.UnifiedLog", "read", 4, "point.PointAdvice$Read"),
+    /** Keeps a held reader's fetch waiting instead of spinning. */
+    WAIT_BOUND(
+            "org.apache.kafka.storage.internals.log.UnifiedLog",
+            "fetchOffsetSnapshot",
+            0,
+            "point.PointAdvice$Snapshot"),
+    /** Keeps a reader that seeks to the end from starting beyond the hold. */
+    SEEK_BOUND("kafka.cluster.Partition", "fetchOffsetForTimestamp", 5, "point.PointAdvice$Seek"),
 
 // Groups.
 

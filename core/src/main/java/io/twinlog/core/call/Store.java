@@ -12,7 +12,12 @@ public interface Store {
     /** Linearizable: a deposed controller does not answer. */
     record ReadLinks() implements Call<Links> {}
 
-    record Links(List<Link> links) {}
+    /** @param offset an image that has reached it holds all that was committed before the call; -1 if not known */
+    record Links(List<Link> links, long offset) {
+        public Links(List<Link> links) {
+            this(links, -1);
+        }
+    }
 
     /**
      * Changes a link and its attachments in one step, if it still has the expected version.

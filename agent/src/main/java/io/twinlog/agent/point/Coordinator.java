@@ -1,0 +1,102 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
+import java.lang.reflect.Field;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kafka.coordinator.transaction.TransactionStateManager;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.util.Either;
+
+/** What this broker's transaction coordinator holds. */
+final class Coordinator {
+    private final TransactionStateManager manager;
+    private final ReentrantReadWriteLock stateLock;
+
+    Coordinator(Broker broker) {
+        manager = broker.server().transactionCoordinator().transactionManager();
+        try {
+            Field field = TransactionStateManager.class.getDeclaredField("stateLock");
+            field.setAccessible(true);
+            stateLock = (ReentrantReadWriteLock) field.get(manager);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("This Kafka's transaction coordinator has no state lock", e);
+        }
+    }
+
+    /** Kafka resumes the transactions that it finds decided while it still has the lock under which it loaded them. */
+    boolean isLoadingOnThisThread() {
+        return stateLock.isWriteLockedByCurrentThread();
+    }
+
+    /** Runs while no log is being loaded or unloaded. */
+    <T> T steadily(Supplier<T> action) {
+        stateLock.readLock().lock();
+        try {
+            return action.get();
+        } finally {
+            stateLock.readLock().unlock();
+        }
+    }
+
+    /** Whether it has loaded a log in this epoch, and resumed what it found there. */
+    boolean hasLoaded(int partition, int coordinatorEpoch) {
+        return steadily(() -> {
+            Option<TxnMetadataCacheEntry> loaded =
+                    manager.transactionMetadataCache().get(partition);
+            return loaded.isDefined() && loaded.get().coordinatorEpoch() == coordinatorEpoch;
+        });
+    }
+
+    @Nullable
+    CoordinatorEpochAndTxnMetadata find(String transactionalId) {
+        Either<Errors, Option<CoordinatorEpochAndTxnMetadata>> state = manager.getTransactionState(transactionalId);
+        return state.isRight() && state.toOption().get().isDefined()
+                ? state.toOption().get().get()
+                : null;
+    }
+
+    /** Tests each transaction under its own lock. */
+    boolean any(Predicate<TransactionMetadata> test) {
+        List<TxnMetadataCacheEntry> logs = steadily(() -> List.copyOf(
+                CollectionConverters.asJava(manager.transactionMetadataCache()).values()));
+        return logs.stream()
+                .flatMap(log -> log.metadataPerTransactionalId().values().stream())
+                .anyMatch(transaction -> transaction.inLock(() -> test.test(transaction)));
+    }
+
+    /**
+     * The links whose points a transaction bears on. One that only commits offsets could be any writing link's, since
+     * the coordinator is not told the group.
+     */
+    static Set<UUID> linksOf(LinkView view, Collection<TopicPartition> partitions) {
+        Stream<Link> links = !partitions.isEmpty() && partitions.stream().allMatch(Coordinator::isOffsets)
+                ? view.links().stream().filter(link -> link.phase().writerSide())
+                : partitions.stream()
+                        .map(partition -> view.linkOfTopic(partition.topic()))
+                        .filter(Objects::nonNull);
+        return links.map(link -> link.spec().id()).collect(Collectors.toSet());
+    }
+
+    static boolean isOffsets(TopicPartition partition) {
+        return partition.topic().equals(Shadow.OFFSETS.sourceTopic());
+    }
+}

@@ -1,0 +1,135 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.Mark;
+import io.twinlog.core.point.Marks;
+import io.twinlog.core.point.PointCalls.AwaitMarks;
+import io.twinlog.core.point.PointCalls.Inputs;
+import io.twinlog.core.point.PointCalls.Led;
+import io.twinlog.core.point.PointCalls.ListInputs;
+import io.twinlog.core.point.PointCalls.NoteMarks;
+import io.twinlog.core.point.PointCalls.Reached;
+import io.twinlog.core.point.PointCalls.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** A partition leader's part in recovery points, on the writer and on the standby. */
+final class LeaderCalls {
+    private static final Duration FINAL_REPLICATION_LIMIT = Duration.ofSeconds(2);
+    private static final Duration ARRIVAL_WAIT = Duration.ofMillis(40);
+
+    private final Broker broker;
+    private final GroupCoordinatorRecordSerde offsetRecords = new GroupCoordinatorRecordSerde();
+
+    LeaderCalls(Broker broker) {
+        this.broker = broker;
+    }
+
+    void serve() {
+        broker.calls().serve(NoteMarks.class, Access.NODE, (call, caller) -> note(call));
+        broker.calls().serve(ListInputs.class, Access.NODE, (call, caller) -> inputs(call));
+        broker.calls().serve(AwaitMarks.class, Access.NODE, (call, caller) -> await(call));
+    }
+
+    private Marks note(NoteMarks call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        ImageLayout layout = new ImageLayout(broker.view(), link);
+        Openings openings = broker.service(Openings.class);
+        Map<PartitionId, LedLog> logs = new HashMap<>();
+        Map<PartitionId, Long> ends = new HashMap<>();
+        for (Led led : call.partitions()) {
+            LedLog log = LedLog.find(broker, layout, led);
+            if (log != null && (Layout.isLog(led.partition()) || openings.isOpen(link, log.partition()))) {
+                logs.put(led.partition(), log);
+                ends.put(led.partition(), call.last() ? log.log().logEndOffset() : 0);
+            }
+        }
+        Map<PartitionId, Mark> marks = new HashMap<>();
+        Poll.until(call.last() ? FINAL_REPLICATION_LIMIT : Duration.ZERO, () -> {
+            logs.forEach((partition, log) -> {
+                Mark mark = log.mark();
+                if (mark != null && mark.offset() >= ends.getOrDefault(partition, 0L)) {
+                    marks.put(partition, mark);
+                }
+            });
+            logs.keySet().removeIf(marks::containsKey);
+            return logs.isEmpty();
+        });
+        return new Marks(marks);
+    }
+
+    private Inputs inputs(ListInputs call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        ImageLayout layout = new ImageLayout(broker.view(), link);
+        Map<String, Map<Integer, Long>> offsets = new HashMap<>();
+        for (Led led : call.logs()) {
+            UnifiedLog log = LedLog.require(broker, layout, led).log();
+            long from = Logs.uncoveredFrom(log, Objects.requireNonNull(led.since()));
+            boolean read = Logs.readShort(log, from, log.highWatermark(), batch -> {
+                if (batch.isTransactional() && !batch.isControlBatch()) {
+                    batch.forEach(record -> addInput(offsets, record));
+                }
+            });
+            if (!read) {
+                return new Inputs(null);
+            }
+        }
+        return new Inputs(offsets);
+    }
+
+    private void addInput(Map<String, Map<Integer, Long>> offsets, Record record) {
+        CoordinatorRecord entry = offsetRecords.deserialize(record.key(), record.value());
+        if (entry.key() instanceof OffsetCommitKey key
+                && entry.value() != null
+                && entry.value().message() instanceof OffsetCommitValue value) {
+            offsets.computeIfAbsent(key.topic(), topic -> new HashMap<>())
+                    .merge(key.partition(), value.offset(), Math::max);
+        }
+    }
+
+    private Reached await(AwaitMarks call) throws InterruptedException {
+        LinkView view = broker.view();
+        Link link = view.link(call.link());
+        if (link == null || link.phase().writerSide()) {
+            throw new NoAnswer("broker " + broker.brokerId() + " is not a standby of link " + call.link());
+        }
+        ImageLayout layout = new ImageLayout(view, link);
+        List<Target> targets = call.targets();
+        Map<Integer, UnifiedLog> missing = new HashMap<>();
+        for (int i = 0; i < targets.size(); i++) {
+            Partition partition = layout.replica(
+                    broker.server().replicaManager(), targets.get(i).partition());
+            scala.Option<UnifiedLog> log = partition == null ? scala.Option.empty() : partition.leaderLogIfLocal();
+            if (log.isDefined()) {
+                missing.put(i, log.get());
+            }
+        }
+        List<Integer> reached = new ArrayList<>();
+        Poll.until(ARRIVAL_WAIT, () -> {
+            missing.entrySet()
+                    .removeIf(log -> Logs.hasReplicated(
+                                    log.getValue(), targets.get(log.getKey()).position())
+                            && reached.add(log.getKey()));
+            return missing.isEmpty();
+        });
+        return new Reached(reached);
+    }
+}

@@ -1,0 +1,101 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.point.Mark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** Relates marks to Kafka's logs. */
+final class Logs {
+    private static final int READ_BYTES = 1 << 20;
+
+    /** Where more than this would have to be read of a coordinator's log, a whole point is cheaper. */
+    private static final long SHORT_READ_BYTES = 16L << 20;
+
+    private Logs() {}
+
+    /** The first offset that a mark does not cover. Epochs only rise along a log, so all that follows is uncovered. */
+    static long uncoveredFrom(UnifiedLog log, Mark mark) {
+        long laterEpoch = log.leaderEpochCache()
+                .endOffsetFor(mark.leaderEpoch(), Long.MAX_VALUE)
+                .getValue();
+        long covered =
+                mark.leaderEpoch() < 0 ? 0 : laterEpoch < 0 ? mark.offset() : Math.min(mark.offset(), laterEpoch);
+        return Math.max(covered, log.logStartOffset());
+    }
+
+    /** The epoch tells the writer's records from others at the same offsets, which this log has yet to truncate. */
+    static boolean hasReplicated(UnifiedLog log, Position position) {
+        return log.highWatermark() >= position.offset()
+                && (position.leaderEpoch() < 0
+                        || position.offset() <= log.logStartOffset()
+                        || log.leaderEpochCache()
+                                        .epochForOffset(position.offset() - 1)
+                                        .orElse(-1)
+                                == position.leaderEpoch());
+    }
+
+    /** Visits the batches in a range. False if it is too long. */
+    static boolean readShort(UnifiedLog log, long from, long to, Consumer<RecordBatch> visitor) {
+        long[] bytes = {0};
+        return find(log, from, to, batch -> {
+                    visitor.accept(batch);
+                    bytes[0] += batch.sizeInBytes();
+                    return bytes[0] > SHORT_READ_BYTES;
+                })
+                == to;
+    }
+
+    /** The first commit marker in a range, or else the end of the range. Reads only the headers of other batches. */
+    static long firstCommit(UnifiedLog log, long from, long to) {
+        return find(log, from, to, batch -> {
+            if (!batch.isControlBatch()) {
+                return false;
+            }
+            Iterator<Record> marker = batch.iterator();
+            return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
+        });
+    }
+
+    private static long find(UnifiedLog log, long from, long to, Predicate<RecordBatch> test) {
+        long next = from;
+        while (next < to) {
+            long start = Math.max(next, log.logStartOffset());
+            next = start;
+            for (RecordBatch batch : read(log, start).batches()) {
+                if (batch.baseOffset() >= to) {
+                    return to;
+                }
+                if (test.test(batch)) {
+                    return batch.baseOffset();
+                }
+                next = batch.nextOffset();
+            }
+            if (next == start) {
+                break;
+            }
+        }
+        return to;
+    }
+
+    private static Records read(UnifiedLog log, long from) {
+        try {
+            return log.read(from, READ_BYTES, FetchIsolation.LOG_END, true).records;
+        } catch (OffsetOutOfRangeException e) {
+            throw new NoAnswer(log.topicPartition() + " was truncated while it was read");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

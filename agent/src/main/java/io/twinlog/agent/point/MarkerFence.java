@@ -1,0 +1,115 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Link;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarkerTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
+import org.apache.kafka.network.Request;
+
+/**
+ * The leader's check of markers, which are writes. It meets those that were already on their way when the link
+ * changed or a lease ran out, and an operator's abort. The request's other markers go through.
+ */
+final class MarkerFence {
+    /** A coordinator retries at once, so a refusal that may pass is made to take a while. */
+    private static final Duration PAUSE = Duration.ofMillis(100);
+
+    private final Broker broker;
+    private final Loop loop;
+    private final Set<Request> paused = Collections.newSetFromMap(Collections.synchronizedMap(new WeakHashMap<>()));
+    private final Map<Request, Map<Long, Map<TopicPartition, Errors>>> refusals =
+            Collections.synchronizedMap(new WeakHashMap<>());
+
+    MarkerFence(Broker broker) {
+        this.broker = broker;
+        this.loop = broker.threads().loop("marker-fence");
+    }
+
+    void install() {
+        broker.requests().before(ApiKeys.WRITE_TXN_MARKERS, this::intercept);
+        broker.requests().after(ApiKeys.WRITE_TXN_MARKERS, this::addRefusals);
+    }
+
+    private boolean intercept(Request request) {
+        LinkView view = broker.view();
+        List<WritableTxnMarker> markers =
+                request.body(WriteTxnMarkersRequest.class).data().markers();
+        Map<Long, Map<TopicPartition, Errors>> refused = new HashMap<>();
+        for (WritableTxnMarker marker : markers) {
+            for (WritableTxnMarkerTopic topic : marker.topics()) {
+                Link link = view.linkOfTopic(topic.name());
+                for (int index : topic.partitionIndexes()) {
+                    TopicPartition partition = new TopicPartition(topic.name(), index);
+                    Errors error = link == null ? Errors.NONE : check(link, partition);
+                    if (error != Errors.NONE) {
+                        refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
+                                .put(partition, error);
+                    }
+                }
+            }
+        }
+        if (refused.isEmpty()) {
+            return false;
+        }
+        if (refused.values().stream().anyMatch(errors -> errors.containsValue(Errors.NOT_LEADER_OR_FOLLOWER))
+                && paused.add(request)) {
+            loop.schedule(PAUSE, () -> broker.requests().resume(request));
+            return true;
+        }
+        markers.removeIf(marker -> strip(
+                marker, refused.getOrDefault(marker.producerId(), Map.of()).keySet()));
+        refusals.put(request, refused);
+        return false;
+    }
+
+    /** Of all errors, only these two make a coordinator skip a partition or try it again, and go on with the rest. */
+    private Errors check(Link link, TopicPartition partition) {
+        if (Markers.isRetired(link)) {
+            return Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT;
+        }
+        scala.Option<Partition> local = broker.server().replicaManager().onlinePartition(partition);
+        boolean closed = local.isDefined()
+                && local.get().isLeader()
+                && !broker.service(Openings.class).isOpen(link, local.get());
+        return !closed && broker.service(Leases.class).holds(link) ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+
+    /** True if nothing is left of the marker. */
+    private static boolean strip(WritableTxnMarker marker, Set<TopicPartition> refused) {
+        for (WritableTxnMarkerTopic topic : marker.topics()) {
+            topic.partitionIndexes().removeIf(index -> refused.contains(new TopicPartition(topic.name(), index)));
+        }
+        marker.topics().removeIf(topic -> topic.partitionIndexes().isEmpty());
+        return marker.topics().isEmpty();
+    }
+
+    private AbstractResponse addRefusals(Request request, AbstractResponse response) {
+        Map<Long, Map<TopicPartition, Errors>> all = refusals.remove(request);
+        if (all == null) {
+            return response;
+        }
+        ((WriteTxnMarkersResponse) response)
+                .errorsByProducerId()
+                .forEach((producerId, errors) ->
+                        all.computeIfAbsent(producerId, id -> new HashMap<>()).putAll(errors));
+        return new WriteTxnMarkersResponse(all);
+    }
+}

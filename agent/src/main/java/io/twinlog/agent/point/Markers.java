@@ -1,0 +1,165 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.point.MarkerGate;
+import io.twinlog.core.point.MarkerGate.Ending;
+import io.twinlog.core.point.MarkerGate.Passage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import kafka.coordinator.transaction.TransactionMarkerChannelManager;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
+
+/** Stands between this broker's transaction coordinator and its marker channel, for transactions of a link. */
+final class Markers {
+    /** How soon waiting markers notice a new lease, a new phase or a hold that has run out. */
+    private static final Duration TICK = Duration.ofMillis(20);
+
+    /** A transaction whose outcome is in the coordinator's log. */
+    record Decided(
+            TransactionMarkerChannelManager channel,
+            int coordinatorEpoch,
+            TransactionResult result,
+            TransactionMetadata transaction,
+            TxnTransitMetadata completion) {}
+
+    private final Broker broker;
+    private final Coordinator coordinator;
+    private final MarkerGate<Decided> gate = new MarkerGate<>(System::nanoTime, this::passage);
+    private final Map<UUID, LinkVersion> finalPoints = new ConcurrentHashMap<>();
+    private final ThreadLocal<Boolean> sending = ThreadLocal.withInitial(() -> false);
+
+    Markers(Broker broker, Coordinator coordinator) {
+        this.broker = broker;
+        this.coordinator = coordinator;
+    }
+
+    /** Whether this cluster's own transactions on a link belong to a generation that has ended. */
+    static boolean isRetired(Link link) {
+        return link.phase() == Phase.DEPOSED || !link.phase().writerSide();
+    }
+
+    void start() {
+        broker.threads().repeat("markers", TICK, () -> {
+            for (Ending<Decided> ending : gate.endings()) {
+                if (!isCurrent(ending.markers())) {
+                    gate.forget(ending.transactionalId(), decided -> decided == ending.markers());
+                }
+            }
+            sendWaiting();
+        });
+    }
+
+    MarkerGate<Decided> gate() {
+        return gate;
+    }
+
+    /** True if the markers are sent from here, now or later. */
+    boolean takeOver(Decided decided) {
+        LinkView view = broker.view();
+        if (view.links().isEmpty() || sending.get()) {
+            return false;
+        }
+        TransactionMetadata transaction = decided.transaction();
+        Set<UUID> links = transaction.inLock(() -> Coordinator.linksOf(view, transaction.topicPartitions()));
+        if (links.isEmpty()) {
+            return false;
+        }
+        boolean commit = decided.result() == TransactionResult.COMMIT;
+        Ending<Decided> ending = new Ending<>(
+                transaction.transactionalId(), links, commit, coordinator.isLoadingOnThisThread(), decided);
+        coordinator.steadily(() -> isCurrent(decided) && gate.admit(ending) && send(decided));
+        return true;
+    }
+
+    void transitioned(TransactionMetadata transaction) {
+        if (transaction.state() == TransactionState.COMPLETE_COMMIT
+                || transaction.state() == TransactionState.COMPLETE_ABORT) {
+            gate.forget(transaction.transactionalId(), decided -> decided.transaction() == transaction);
+        }
+    }
+
+    void sendWaiting() {
+        for (Ending<Decided> ending : gate.admitWaiting()) {
+            coordinator.steadily(() -> isCurrent(ending.markers()) && send(ending.markers()));
+        }
+    }
+
+    /** Makes every marker wait for as long as the link stays in this state. */
+    void close(LinkVersion link) {
+        finalPoints.put(link.id(), link);
+    }
+
+    void reopen(LinkVersion link) {
+        finalPoints.remove(link.id());
+    }
+
+    /** Aborts wait in a fenced link, so that its logs stand still; the standby aborts what is open at the cut. */
+    private Passage passage(UUID id) {
+        for (Link link : broker.view().links()) {
+            if (link.spec().id().equals(id) && !isRetired(link)) {
+                if (!broker.service(Leases.class).holds(link) || link.at().equals(finalPoints.get(id))) {
+                    return Passage.NONE;
+                }
+                return link.phase() == Phase.FENCED ? Passage.COMMITS : Passage.ALL;
+            }
+        }
+        return Passage.ALL;
+    }
+
+    /** False once the transaction has completed, or has been loaded anew here or elsewhere. */
+    private boolean isCurrent(Decided decided) {
+        TransactionMetadata transaction = decided.transaction();
+        CoordinatorEpochAndTxnMetadata now = coordinator.find(transaction.transactionalId());
+        return now != null
+                && now.transactionMetadata() == transaction
+                && now.coordinatorEpoch() == decided.coordinatorEpoch()
+                && transaction.inLock(() -> transaction.state() == TransactionState.PREPARE_COMMIT
+                        || transaction.state() == TransactionState.PREPARE_ABORT);
+    }
+
+    private boolean send(Decided decided) {
+        TransactionResult result = decided.transaction().inLock(() -> dropRetired(decided));
+        sending.set(true);
+        try {
+            decided.channel()
+                    .addTxnMarkersToSend(
+                            decided.coordinatorEpoch(), result, decided.transaction(), decided.completion());
+        } finally {
+            sending.set(false);
+        }
+        return true;
+    }
+
+    /**
+     * The other cluster has settled a retired transaction, so it ends here without markers on linked topics. Its
+     * offsets still need a marker, or the group could never be read, and it must not be one that makes them count.
+     */
+    private TransactionResult dropRetired(Decided decided) {
+        LinkView view = broker.view();
+        TransactionMetadata transaction = decided.transaction();
+        List<TopicPartition> retired = transaction.topicPartitions().stream()
+                .filter(partition -> {
+                    Link link = view.linkOfTopic(partition.topic());
+                    return link != null && isRetired(link);
+                })
+                .toList();
+        retired.forEach(transaction::removePartition);
+        return !retired.isEmpty() && transaction.topicPartitions().stream().allMatch(Coordinator::isOffsets)
+                ? TransactionResult.ABORT
+                : decided.result();
+    }
+}

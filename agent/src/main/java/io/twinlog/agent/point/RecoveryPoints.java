@@ -1,0 +1,47 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.LinkView;
+import org.apache.kafka.image.MetadataDelta;
+
+/** Keeps transactions whole across a cut: takes recovery points on the writer, and honours them on the standby. */
+public final class RecoveryPoints implements Component {
+    private final Markers markers;
+    private final WriterPoints writer;
+    private final ReplicaCoverage coverage;
+    private final StandbyPoints standby;
+
+    public RecoveryPoints(Broker broker) {
+        Coordinator coordinator = new Coordinator(broker);
+        markers = new Markers(broker, coordinator);
+        writer = new WriterPoints(broker);
+        coverage = new ReplicaCoverage(broker);
+        standby = new StandbyPoints(broker, coverage);
+        new CoordinatorCalls(broker, coordinator, markers).serve();
+        new LeaderCalls(broker).serve();
+        new MarkerFence(broker).install();
+        broker.provide(Coverage.class, coverage);
+        PointHooks.install(markers, new TransactionSpans(broker, coordinator), new ReaderHold(coverage));
+    }
+
+    @Override
+    public void start() {
+        markers.start();
+        coverage.start();
+    }
+
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        writer.onMetadata(view);
+    }
+
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        if (delta.configsDelta() != null) {
+            coverage.wakeReaders();
+        }
+        standby.onMetadata();
+    }
+}

@@ -1,0 +1,117 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.CommitTrail;
+import io.twinlog.core.point.CommitTrail.Kept;
+import io.twinlog.core.point.Mark;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a failover would keep of one replica on the standby. */
+final class Replica {
+    private static final int REMEMBERED_BOUNDS = 4;
+
+    /** The log holds no commit marker from {@code from} until {@code until}, where it holds one if {@code found}. */
+    private record Scan(int truncations, long from, long until, boolean found) {}
+
+    private final UnifiedLog log;
+    private final PartitionId id;
+    private final CommitTrail trail = new CommitTrail();
+    private final AtomicInteger truncations = new AtomicInteger();
+    private final Map<Long, LogOffsetMetadata> bounds = new ConcurrentHashMap<>();
+    private volatile @Nullable Scan scan;
+
+    Replica(UnifiedLog log) {
+        this.log = log;
+        this.id = new PartitionId(
+                LinkView.id(log.topicId().orElse(Uuid.ZERO_UUID)),
+                log.topicPartition().partition());
+    }
+
+    PartitionId id() {
+        return id;
+    }
+
+    CommitTrail trail() {
+        return trail;
+    }
+
+    void truncated() {
+        trail.truncatedTo(log.logEndOffset());
+        truncations.incrementAndGet();
+        bounds.clear();
+    }
+
+    /**
+     * The trail does not reach back past a restart, or past very many commits. The log is then read from the mark,
+     * which is a few seconds back unless the point has stalled.
+     *
+     * @param mayRead if false, a stretch that has not been read is taken to begin with a commit marker
+     */
+    Kept kept(Mark mark, boolean mayRead) {
+        long from = Logs.uncoveredFrom(log, mark);
+        // In this order, since a marker that leaves the trail in between moves its start.
+        Kept known = trail.kept(from);
+        long knownFrom = trail.knownFrom();
+        if (from >= knownFrom) {
+            return known;
+        }
+        Scan read = usableScan(from, knownFrom);
+        if (read == null) {
+            read = mayRead ? read(from, knownFrom) : new Scan(0, from, from, true);
+        }
+        return read.found()
+                ? new Kept(read.until(), Math.max(log.logStartOffset(), Math.min(mark.stableOffset(), from)))
+                : known;
+    }
+
+    /** Reads what {@link #kept} would need. True if it had to. */
+    boolean catchUp(Mark mark) {
+        Scan before = scan;
+        kept(mark, true);
+        return scan != before;
+    }
+
+    /** Where an offset lies in the log's files. Waiting fetches ask at each append, so the answer is remembered. */
+    LogOffsetMetadata bound(long offset) throws IOException {
+        LogOffsetMetadata bound = bounds.get(offset);
+        if (bound == null) {
+            if (bounds.size() >= REMEMBERED_BOUNDS) {
+                bounds.clear();
+            }
+            int before = truncations.get();
+            bound = log.maybeConvertToOffsetMetadata(offset);
+            bounds.put(offset, bound);
+            if (truncations.get() != before) {
+                bounds.clear();
+            }
+        }
+        return bound;
+    }
+
+    private @Nullable Scan usableScan(long from, long knownFrom) {
+        Scan last = scan;
+        return last != null
+                        && last.truncations() == truncations.get()
+                        && last.from() <= from
+                        && last.until() >= (last.found() ? from : knownFrom)
+                ? last
+                : null;
+    }
+
+    private Scan read(long from, long knownFrom) {
+        int before = truncations.get();
+        long until = Math.min(knownFrom, log.logEndOffset());
+        long marker = Logs.firstCommit(log, from, until);
+        Scan read = new Scan(before, from, marker, marker < until);
+        scan = read;
+        return read;
+    }
+}

@@ -1,0 +1,217 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.CommitTrail.Kept;
+import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.Mark;
+import io.twinlog.core.point.StoredPoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.storage.internals.log.CompletedTxn;
+import org.apache.kafka.storage.internals.log.ProducerStateManager;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Applies each link's usable point to this broker's replicas, leaders and followers alike. */
+final class ReplicaCoverage implements Coverage {
+    /** For tests that show what the point prevents: every marker that has arrived counts as covered. */
+    private static final boolean WITHOUT_POINT = Boolean.getBoolean("twinlog.test.withoutRecoveryPoint");
+
+    private static final Mark EVERYTHING = new Mark(Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+    private static final Duration TIDY_PAUSE = Duration.ofMillis(500);
+
+    private record Points(LinkView view, Map<UUID, StoredPoint> byLink) {}
+
+    private final Broker broker;
+    private final Loop loop;
+    private final Map<ProducerStateManager, Replica> replicas = new ConcurrentHashMap<>();
+    private final Set<TopicPartition> held = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Points points;
+
+    ReplicaCoverage(Broker broker) {
+        this.broker = broker;
+        this.loop = broker.threads().loop("point-readers");
+    }
+
+    void start() {
+        broker.threads().repeat("point-replicas", TIDY_PAUSE, this::tidy);
+    }
+
+    @Override
+    public long keepBelow(Link link, UnifiedLog log) {
+        // Whatever is appended meanwhile has not been judged, so the end is read first.
+        long end = log.logEndOffset();
+        Replica replica = replica(log);
+        return Math.min(end, replica.kept(mark(link, replica.id()), true).cutOffset());
+    }
+
+    @Override
+    public boolean covers(Link link, PartitionId partition, long offset, int leaderEpoch) {
+        return mark(link, partition).covers(offset, leaderEpoch);
+    }
+
+    /** The link's point as the broker's latest view has it. */
+    StoredPoint point(Link link) {
+        Points now = points;
+        if (now == null || now.view() != broker.view()) {
+            now = refresh();
+        }
+        StoredPoint point = now.byLink().get(link.spec().id());
+        return point == null ? new StoredPoint() : point;
+    }
+
+    /** How far readers of a log may go. Never reads the log, and so may hold them further back for a moment. */
+    Kept readable(UnifiedLog log) {
+        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+        if (link == null || link.phase().writerSide()) {
+            return Kept.ALL;
+        }
+        Replica replica = replica(log);
+        Kept kept = replica.kept(mark(link, replica.id()), false);
+        if (kept.cutOffset() == Long.MAX_VALUE) {
+            return kept;
+        }
+        held.add(log.topicPartition());
+        return kept;
+    }
+
+    Replica replica(UnifiedLog log) {
+        Replica replica = replicas.get(log.producerStateManager());
+        if (replica != null) {
+            return replica;
+        }
+        Replica made = new Replica(log);
+        replica = replicas.putIfAbsent(log.producerStateManager(), made);
+        if (replica != null) {
+            return replica;
+        }
+        made.trail().startAt(log.logEndOffset());
+        return made;
+    }
+
+    void markerAppended(ProducerStateManager producers, CompletedTxn transaction) {
+        Replica replica = replicas.get(producers);
+        if (replica != null && !transaction.isAborted()) {
+            replica.trail().committed(transaction.firstOffset(), transaction.lastOffset());
+        }
+    }
+
+    void truncated(UnifiedLog log) {
+        Replica replica = replicas.get(log.producerStateManager());
+        if (replica != null) {
+            replica.truncated();
+        }
+    }
+
+    /** Lets the fetches that wait on held partitions look again. */
+    void wakeReaders() {
+        loop.execute(() -> {
+            for (TopicPartition name : List.copyOf(held)) {
+                held.remove(name);
+                scala.Option<Partition> partition =
+                        broker.server().replicaManager().onlinePartition(name);
+                if (partition.isDefined()) {
+                    partition.get().tryCompleteDelayedRequests();
+                }
+            }
+        });
+    }
+
+    /** The records that have reached the partitions that this broker leads, but that a failover would not keep. */
+    long recordsAtRisk(Link link) {
+        long records = 0;
+        for (Partition partition : localPartitions(link)) {
+            scala.Option<UnifiedLog> log = partition.leaderLogIfLocal();
+            if (log.isDefined()) {
+                records += Math.max(
+                        0, log.get().logEndOffset() - readable(log.get()).cutOffset());
+            }
+        }
+        return records;
+    }
+
+    private Mark mark(Link link, PartitionId partition) {
+        StoredPoint point = point(link);
+        Mark mark = point.mark(partition);
+        if (WITHOUT_POINT || (mark == null && point.isUnprotected(partition))) {
+            return EVERYTHING;
+        }
+        if (!link.phase().writerSide() && point.generation() != link.generation() && !Layout.isLog(partition)) {
+            // Before a generation's first point, only what earlier generations wrote is settled.
+            return new Mark(Long.MAX_VALUE, EpochBands.firstEpoch(link.generation()) - 1, Long.MAX_VALUE);
+        }
+        return mark == null ? Mark.START : mark;
+    }
+
+    private synchronized Points refresh() {
+        LinkView view = broker.view();
+        Points before = points;
+        if (before != null && before.view().image().configs() == view.image().configs()) {
+            return points = new Points(view, before.byLink());
+        }
+        Map<UUID, StoredPoint> byLink = new HashMap<>();
+        for (Link link : view.links()) {
+            StoredPoint point = before == null
+                    ? new StoredPoint()
+                    : before.byLink().getOrDefault(link.spec().id(), new StoredPoint());
+            point.update(
+                    view.attachmentNames(link.name()),
+                    key -> view.attachment(link.name(), key, StoredPoint.Piece.class)
+                            .orElseThrow());
+            byLink.put(link.spec().id(), point);
+        }
+        return points = new Points(view, byLink);
+    }
+
+    /** Starts a trail for each standby replica, reads what the trail cannot tell, and forgets the other replicas. */
+    private void tidy() {
+        Set<ProducerStateManager> unused = new HashSet<>(replicas.keySet());
+        boolean hasRead = false;
+        for (Link link : broker.view().links()) {
+            for (Partition partition : link.phase().writerSide() ? List.<Partition>of() : localPartitions(link)) {
+                scala.Option<UnifiedLog> log = partition.log();
+                if (log.isDefined()) {
+                    unused.remove(log.get().producerStateManager());
+                    Replica replica = replica(log.get());
+                    hasRead |= replica.catchUp(mark(link, replica.id()));
+                }
+            }
+        }
+        unused.forEach(replicas::remove);
+        if (hasRead) {
+            wakeReaders();
+        }
+    }
+
+    private List<Partition> localPartitions(Link link) {
+        List<Partition> local = new ArrayList<>();
+        for (TopicImage topic : broker.view().topics(link)) {
+            topic.partitions().forEach((index, state) -> {
+                if (Replicas.contains(state.replicas, broker.brokerId())) {
+                    broker.server()
+                            .replicaManager()
+                            .onlinePartition(new TopicPartition(topic.name(), index))
+                            .foreach(local::add);
+                }
+            });
+        }
+        return local;
+    }
+}

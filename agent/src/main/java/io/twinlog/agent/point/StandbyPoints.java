@@ -1,0 +1,232 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.PointFollower;
+import io.twinlog.core.point.Standby;
+import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.SyncHealth;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
+
+/** The standby's driver's part: follows each link's points, and reports on them. */
+final class StandbyPoints {
+    private static final Duration STEP_LIMIT = Duration.ofSeconds(3);
+
+    /** A point this old means that a failover would lose noticeably more than the mirror's lag. */
+    private static final long STALE_MS = 5_000;
+
+    private final Broker broker;
+    private final ReplicaCoverage coverage;
+    private final Loop loop;
+    /** By link ID. Only the loop uses it. */
+    private final Map<UUID, Following> following = new HashMap<>();
+
+    StandbyPoints(Broker broker, ReplicaCoverage coverage) {
+        this.broker = broker;
+        this.coverage = coverage;
+        this.loop = broker.threads().loop("point");
+        broker.calls()
+                .serveOnDriverAsync(
+                        Steps.AwaitUsablePoint.class,
+                        Access.NODE,
+                        (call, caller) -> step(call.link(), this::firstPoint));
+        broker.calls()
+                .serveOnDriverAsync(
+                        Steps.AdoptFinalPoint.class,
+                        Access.NODE,
+                        (call, caller) -> step(call.link(), follower -> follower.adopt(call.point())));
+        broker.health().register(this::report);
+    }
+
+    void onMetadata() {
+        loop.execute(() -> {
+            following.values().removeIf(each -> each.link() == null);
+            broker.view().links().forEach(this::follower);
+        });
+    }
+
+    /** Null if this broker does not follow the link's points. */
+    private @Nullable PointFollower follower(Link link) {
+        Following now = following.get(link.spec().id());
+        if (now == null || now.link() == null) {
+            if (!broker.isDriver() || !link.phase().mirrors()) {
+                return null;
+            }
+            now = new Following(link);
+            following.put(link.spec().id(), now);
+            now.follower.start();
+        }
+        return now.follower;
+    }
+
+    private CompletableFuture<Done> step(LinkVersion at, Function<PointFollower, CompletableFuture<Done>> action)
+            throws InterruptedException {
+        Link link = broker.awaitLink(at);
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            PointFollower follower = follower(link);
+                            if (follower == null) {
+                                throw new NoAnswer(
+                                        "broker " + broker.brokerId() + " does not follow link " + link.name());
+                            }
+                            return action.apply(follower);
+                        },
+                        loop)
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<Done> firstPoint(PointFollower follower) {
+        CompletableFuture<Done> first = follower.firstPoint();
+        loop.schedule(
+                STEP_LIMIT,
+                () -> first.completeExceptionally(
+                        new NoAnswer("there is no usable recovery point yet: " + obstacle(follower))));
+        return first;
+    }
+
+    private static String obstacle(PointFollower follower) {
+        PointFollower.Progress progress = follower.progress();
+        if (!progress.waitingFor().isEmpty()) {
+            return "the standby is behind on " + follower.describe(progress.waitingFor());
+        }
+        return Objects.requireNonNullElse(progress.lastError(), "the standby is catching up");
+    }
+
+    private void report(Link link, Health.Report report) {
+        if (!link.phase().mirrors()) {
+            return;
+        }
+        report.figures().put("records_at_risk", coverage.recordsAtRisk(link));
+        if (broker.isDriver()) {
+            Futures.await(CompletableFuture.runAsync(
+                            () -> {
+                                PointFollower follower = follower(link);
+                                if (follower != null) {
+                                    reportAge(follower, report);
+                                }
+                            },
+                            loop)
+                    .orTimeout(STEP_LIMIT.toNanos(), TimeUnit.NANOSECONDS));
+            reportUnprotected(link, report);
+        }
+    }
+
+    private void reportAge(PointFollower follower, Health.Report report) {
+        PointFollower.Progress progress = follower.progress();
+        Long at = progress.storedAtNanos();
+        Long ageMs = at == null ? null : TimeUnit.NANOSECONDS.toMillis(loop.nanos() - at);
+        report.syncs().add(new SyncHealth("recovery_point", ageMs, progress.lastError()));
+        if (ageMs != null) {
+            report.figures().put("recovery_point_age_ms", ageMs);
+            report.figures().put("commit_hold_ms", progress.heldMs());
+        }
+        if (ageMs == null
+                ? progress.lastError() != null || !progress.waitingFor().isEmpty()
+                : ageMs > STALE_MS) {
+            report.problems()
+                    .add(new Problem(
+                            "recovery_point_stalled",
+                            false,
+                            "The recovery point is not advancing: " + obstacle(follower) + ".",
+                            "Repair that; until then a failover aborts the transactions that have committed since."));
+        }
+    }
+
+    private void reportUnprotected(Link link, Health.Report report) {
+        StoredPoint point = coverage.point(link);
+        if (point.generation() != link.generation()) {
+            return;
+        }
+        List<String> topics = broker.view().topics(link).stream()
+                .filter(topic -> topic.partitions().keySet().stream()
+                        .anyMatch(index -> point.mark(new PartitionId(LinkView.id(topic.id()), index)) == null))
+                .map(TopicImage::name)
+                .toList();
+        report.figures().put("unprotected_topics", (long) topics.size());
+        if (!topics.isEmpty()) {
+            report.problems()
+                    .add(new Problem(
+                            "unprotected_topics",
+                            false,
+                            topics.size() + " topics, such as " + topics.get(0)
+                                    + ", have yet to join the recovery point, so a failover may not keep their transactions whole.",
+                            "Wait for them to catch up."));
+        }
+    }
+
+    /** One generation of one link, for as long as this broker drives it. */
+    private final class Following implements Standby {
+        private final PointFollower follower;
+        private Link last;
+        private boolean ended;
+
+        Following(Link link) {
+            last = link;
+            follower = new PointFollower(this, link.generation());
+        }
+
+        @Override
+        public @Nullable Link link() {
+            Link now = broker.view().link(last.name());
+            if (ended
+                    || now == null
+                    || !broker.isDriver()
+                    || !now.phase().mirrors()
+                    || !now.spec().id().equals(last.spec().id())
+                    || now.generation() != last.generation()) {
+                ended = true;
+                return null;
+            }
+            last = now;
+            return now;
+        }
+
+        @Override
+        public Network network() {
+            return broker.network();
+        }
+
+        @Override
+        public Loop loop() {
+            return loop;
+        }
+
+        @Override
+        public Layout layout() {
+            return new ImageLayout(broker.view(), last);
+        }
+
+        @Override
+        public StoredPoint stored() {
+            return coverage.point(last);
+        }
+
+        @Override
+        public String newName() {
+            return UUID.randomUUID().toString();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.twinlog.core.point;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Decides when one broker's coordinators may send the markers of a decided transaction, and knows which are in
+ * flight. A transactional ID has one transaction at a time, which bounds both maps.
+ *
+ * @param <T> what the caller needs to send the markers
+ */
+public final class MarkerGate<T> {
+    /** Which markers a link lets through, holds aside. */
+    public enum Passage {
+        ALL,
+        COMMITS,
+        NONE
+    }
+
+    /**
+     * @param resumed whether it was found decided when a coordinator loaded. Some of its markers may be written
+     *     already, so it counts as in flight even while it waits, and no hold may stop it.
+     */
+    public record Ending<T>(String transactionalId, Set<UUID> links, boolean commit, boolean resumed, T markers) {}
+
+    private record Flight<T>(Ending<T> ending, CompletableFuture<Void> landed) {}
+
+    private record Hold(UUID link, long untilNanos) {}
+
+    private final LongSupplier nanos;
+    private final Function<UUID, Passage> passages;
+    private final Map<String, Ending<T>> waiting = new LinkedHashMap<>();
+    private final Map<String, Flight<T>> inFlight = new HashMap<>();
+    private final Map<UUID, Hold> holds = new HashMap<>();
+
+    public MarkerGate(LongSupplier nanos, Function<UUID, Passage> passages) {
+        this.nanos = nanos;
+        this.passages = passages;
+    }
+
+    /** True if the markers go now; otherwise {@link #admitWaiting} returns them later. */
+    public synchronized boolean admit(Ending<T> ending) {
+        forget(ending.transactionalId(), earlier -> true);
+        boolean admitted = mayPass(ending);
+        if (admitted || (ending.resumed() && ending.commit())) {
+            takeOff(ending);
+        }
+        if (!admitted) {
+            waiting.put(ending.transactionalId(), ending);
+        }
+        return admitted;
+    }
+
+    /** The endings that may go now. The caller must send them. */
+    public synchronized List<Ending<T>> admitWaiting() {
+        List<Ending<T>> admitted =
+                waiting.values().stream().filter(this::mayPass).toList();
+        for (Ending<T> ending : admitted) {
+            waiting.remove(ending.transactionalId());
+            takeOff(ending);
+        }
+        return admitted;
+    }
+
+    /** The transaction is complete in the coordinator's log, or has passed to another coordinator. */
+    public synchronized void forget(String transactionalId, Predicate<T> which) {
+        waiting.computeIfPresent(transactionalId, (id, ending) -> which.test(ending.markers()) ? null : ending);
+        Flight<T> flight = inFlight.get(transactionalId);
+        if (flight != null && which.test(flight.ending().markers())) {
+            inFlight.remove(transactionalId);
+            flight.landed().complete(null);
+        }
+    }
+
+    public synchronized void hold(UUID round, UUID link, Duration limit) {
+        holds.values().removeIf(this::hasRunOut);
+        holds.put(round, new Hold(link, nanos.getAsLong() + limit.toNanos()));
+    }
+
+    /** Ends a hold, and says whether it had lasted. */
+    public synchronized boolean release(UUID round) {
+        Hold hold = holds.remove(round);
+        return hold != null && !hasRunOut(hold);
+    }
+
+    /** Completes, under the gate's lock, once those of the link's endings that are now in flight have landed. */
+    public synchronized CompletableFuture<Void> landing(UUID link, boolean abortsToo) {
+        return CompletableFuture.allOf(inFlight.values().stream()
+                .filter(flight -> flight.ending().links().contains(link)
+                        && (abortsToo || flight.ending().commit()))
+                .map(Flight::landed)
+                .toArray(CompletableFuture[]::new));
+    }
+
+    /** What is waiting or in flight. */
+    public synchronized List<Ending<T>> endings() {
+        return Stream.concat(inFlight.values().stream().map(Flight::ending), waiting.values().stream())
+                .toList();
+    }
+
+    private void takeOff(Ending<T> ending) {
+        inFlight.computeIfAbsent(ending.transactionalId(), id -> new Flight<>(ending, new CompletableFuture<>()));
+    }
+
+    private boolean mayPass(Ending<T> ending) {
+        for (UUID link : ending.links()) {
+            boolean open =
+                    switch (passages.apply(link)) {
+                        case ALL -> true;
+                        case COMMITS -> ending.commit();
+                        case NONE -> false;
+                    };
+            if (!open || (ending.commit() && !ending.resumed() && isHeld(link))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isHeld(UUID link) {
+        return holds.values().stream().anyMatch(hold -> hold.link().equals(link) && !hasRunOut(hold));
+    }
+
+    private boolean hasRunOut(Hold hold) {
+        return nanos.getAsLong() - hold.untilNanos() >= 0;
+    }
+}

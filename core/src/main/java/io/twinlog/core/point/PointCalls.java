@@ -1,0 +1,83 @@
+package io.twinlog.core.point;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The calls by which recovery points are taken and followed. */
+public interface PointCalls {
+    /**
+     * From the standby's driver to the writer's: runs a round. The standby says what it has, so the writer keeps no
+     * state between rounds, and holds no commit for a standby that is away.
+     *
+     * @param since the coordinators' logs in the standby's newest point; null to ask for a whole point
+     * @param also partitions to mark even if no commit wrote them
+     * @param sweep whether to mark every partition that answers
+     */
+    record TakePoint(
+            String link,
+            UUID linkId,
+            int generation,
+            @Nullable Marks since,
+            Set<PartitionId> also,
+            boolean sweep) implements Call<PointDelta> {}
+
+    /**
+     * A partition that the receiver must lead in exactly this epoch.
+     *
+     * @param since for a coordinator's log, where to read it from; null not to read it
+     */
+    record Led(
+            PartitionId partition,
+            int leaderEpoch,
+            @Nullable Mark since) {}
+
+    /** To a coordinator: waits for the commits now in flight, holding none, and says what has completed. */
+    record SurveyCommits(LinkVersion link, List<Led> logs) implements Call<Commits> {}
+
+    /**
+     * To a coordinator: as a survey, but holds new commit markers first.
+     *
+     * @param last whether this is a switchover's final point, which holds markers until the link changes
+     */
+    record HoldCommits(LinkVersion link, UUID round, List<Led> logs, boolean last) implements Call<Commits> {}
+
+    /**
+     * @param marks of the transaction logs, above the record that completes each commit
+     * @param written the partitions of the commits that completed, by topic; null if they cannot be told
+     */
+    record Commits(Marks marks, @Nullable Map<String, Set<Integer>> written) {}
+
+    record ReleaseCommits(UUID round) implements Call<Released> {}
+
+    /** @param unbroken whether no commit was let go before this call */
+    record Released(boolean unbroken) {}
+
+    /**
+     * To a leader: marks its partitions, leaving out those that it cannot vouch for.
+     *
+     * @param last whether to mark the log end, once that is replicated
+     */
+    record NoteMarks(LinkVersion link, List<Led> partitions, boolean last) implements Call<Marks> {}
+
+    /** To a group coordinator: which offsets did transactions commit in these logs? */
+    record ListInputs(LinkVersion link, List<Led> logs) implements Call<Inputs> {}
+
+    /** @param offsets the highest, by topic and partition; null if they cannot be told */
+    record Inputs(@Nullable Map<String, Map<Integer, Long>> offsets) {}
+
+    /** To a leader on the standby: returns once all these are replicated, or after a short wait. */
+    record AwaitMarks(String link, List<Target> targets) implements Call<Reached> {}
+
+    /** @param position an epoch of -1 matches any record */
+    record Target(PartitionId partition, Position position) {}
+
+    /** @param targets indexes into the call's list */
+    record Reached(List<Integer> targets) {}
+}

@@ -1,0 +1,182 @@
+package io.twinlog.core.point;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.point.PointCalls.TakePoint;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The standby's driver's part in one generation of one link: asks for points, and keeps them. Runs on the loop. */
+public final class PointFollower {
+    static final Duration INTERVAL = Duration.ofMillis(200);
+
+    /** How often partitions that have no mark, or hold up the point, are marked afresh. */
+    static final Duration REFRESH = Duration.ofSeconds(1);
+
+    /** How often every partition is marked, which bounds what a restarted replica must read to find its markers. */
+    static final Duration SWEEP = Duration.ofSeconds(10);
+
+    private static final Duration ROUND_LIMIT = Duration.ofSeconds(5);
+    private static final Duration FIRST_POINT_RETRY = Duration.ofMillis(50);
+    private static final Duration ADOPTION_LIMIT = Duration.ofSeconds(3);
+
+    /** Commits run free for at least this many times as long as they were held. */
+    private static final int FREE_PER_HELD = 2;
+
+    /**
+     * @param storedAtNanos the stored point holds every commit that had completed by then; null if that is not known
+     * @param waitingFor the partitions that have held up the point for a while
+     */
+    public record Progress(
+            @Nullable Long storedAtNanos,
+            long heldMs,
+            Set<PartitionId> waitingFor,
+            @Nullable String lastError) {}
+
+    private final Standby standby;
+    private final PointKeeper keeper;
+    private final CompletableFuture<Done> firstPoint = new CompletableFuture<>();
+    private @Nullable Map<PartitionId, Mark> since;
+    private long refreshedAtNanos;
+    private long sweptAtNanos;
+    private long heldMs;
+    private @Nullable String lastError;
+
+    public PointFollower(Standby standby, int generation) {
+        this.standby = standby;
+        boolean resume = standby.stored().generation() == generation;
+        this.keeper = new PointKeeper(standby, resume, () -> firstPoint.complete(Done.DONE));
+        this.refreshedAtNanos = standby.loop().nanos();
+        this.sweptAtNanos = refreshedAtNanos;
+        if (resume) {
+            remember(standby.stored().marks());
+            firstPoint.complete(Done.DONE);
+        }
+    }
+
+    /** Asks for points until {@link Standby#link()} is null. */
+    public void start() {
+        ask();
+    }
+
+    /** Completes once a point of this generation is stored. */
+    public CompletableFuture<Done> firstPoint() {
+        return firstPoint.copy();
+    }
+
+    /** Completes once the standby has replicated up to a switchover's final point, and stored it. */
+    public CompletableFuture<Done> adopt(Positions point) {
+        Map<PartitionId, Mark> marks = new HashMap<>();
+        boolean resume = firstPoint.isDone();
+        point.byPartition().forEach((partition, at) -> {
+            Mark before = resume ? standby.stored().mark(partition) : null;
+            long stable = before == null ? 0 : Math.min(before.stableOffset(), at.offset());
+            marks.put(partition, new Mark(at.offset(), at.leaderEpoch(), stable));
+        });
+        CompletableFuture<Done> adopted = new CompletableFuture<>();
+        // A keeper of its own, since a repeated call may be older than the points that are pending.
+        PointKeeper finalKeeper = new PointKeeper(standby, false, () -> adopted.complete(Done.DONE));
+        finalKeeper.add(
+                new PointDelta(new Marks(marks), Marks.NONE, Positions.NONE, Set.of(), 0),
+                standby.loop().nanos());
+        standby.loop().schedule(ADOPTION_LIMIT, () -> {
+            finalKeeper.close();
+            adopted.completeExceptionally(
+                    new NoAnswer("the standby has yet to replicate " + describe(finalKeeper.overdue(Duration.ZERO))));
+        });
+        return adopted;
+    }
+
+    public Progress progress() {
+        return new Progress(
+                keeper.storedAtNanos(),
+                heldMs,
+                keeper.overdue(REFRESH),
+                lastError == null ? keeper.lastError() : lastError);
+    }
+
+    /** Names a few of the partitions. */
+    public String describe(Set<PartitionId> partitions) {
+        Layout layout = standby.layout();
+        String some =
+                partitions.stream().sorted().limit(3).map(layout::describe).collect(Collectors.joining(", "));
+        return partitions.size() > 3 ? some + " and " + (partitions.size() - 3) + " more" : some;
+    }
+
+    private void ask() {
+        Link link = standby.link();
+        if (link == null) {
+            return;
+        }
+        if (link.spec().paused()) {
+            standby.loop().schedule(INTERVAL, this::ask);
+            return;
+        }
+        long now = standby.loop().nanos();
+        boolean sweep = now - sweptAtNanos >= SWEEP.toNanos();
+        boolean refresh = since != null && now - refreshedAtNanos >= REFRESH.toNanos();
+        TakePoint call = new TakePoint(
+                link.name(),
+                link.spec().id(),
+                link.generation(),
+                since == null ? null : new Marks(Map.copyOf(since)),
+                refresh ? stale() : Set.of(),
+                sweep);
+        standby.network()
+                .call(Address.peer(link.spec()), call, ROUND_LIMIT)
+                .whenCompleteAsync(
+                        (delta, failure) -> {
+                            lastError = failure == null ? null : Futures.message(failure);
+                            if (failure == null) {
+                                sweptAtNanos = sweep ? now : sweptAtNanos;
+                                refreshedAtNanos = refresh ? now : refreshedAtNanos;
+                                take(delta, now);
+                            } else {
+                                standby.loop().schedule(since == null ? FIRST_POINT_RETRY : INTERVAL, this::ask);
+                            }
+                        },
+                        standby.loop());
+    }
+
+    private void take(PointDelta delta, long askedAtNanos) {
+        heldMs = delta.heldMs();
+        long dueNanos = askedAtNanos + INTERVAL.toNanos() - standby.loop().nanos();
+        long restNanos = TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * heldMs);
+        standby.loop().schedule(Duration.ofNanos(Math.max(dueNanos, restNanos)), this::ask);
+        remember(delta.optional().byPartition());
+        remember(delta.required().byPartition());
+        keeper.add(delta, askedAtNanos);
+    }
+
+    private void remember(Map<PartitionId, Mark> marks) {
+        Map<PartitionId, Mark> logs = since == null ? new HashMap<>() : since;
+        marks.forEach((partition, mark) -> {
+            if (Layout.isLog(partition)) {
+                logs.put(partition, mark);
+            }
+        });
+        since = logs;
+    }
+
+    private Set<PartitionId> stale() {
+        Set<PartitionId> stale = new HashSet<>(keeper.overdue(REFRESH));
+        if (firstPoint.isDone()) {
+            standby.layout().all().stream()
+                    .filter(partition -> !keeper.hasMark(partition))
+                    .forEach(stale::add);
+        }
+        return stale;
+    }
+}
