@@ -17,59 +17,56 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** One end's identity and trust for mutual TLS, under the setting names that Kafka uses. */
 public final class TlsSettings {
-  private static final String KEY_STORE = "ssl.keystore.location";
-  private static final String KEY_STORE_PASSWORD = "ssl.keystore.password";
-  private static final String KEY_PASSWORD = "ssl.key.password";
-  private static final String TRUST_STORE = "ssl.truststore.location";
-  private static final String TRUST_STORE_PASSWORD = "ssl.truststore.password";
+    private static final String KEY_STORE = "ssl.keystore.location";
+    private static final String KEY_STORE_PASSWORD = "ssl.keystore.password";
+    private static final String KEY_PASSWORD = "ssl.key.password";
+    private static final String TRUST_STORE = "ssl.truststore.location";
+    private static final String TRUST_STORE_PASSWORD = "ssl.truststore.password";
 
-  /** Every setting that is read. Stores are PKCS12 or JKS, told apart by their content. */
-  public static final List<String> NAMES =
-      List.of(KEY_STORE, KEY_STORE_PASSWORD, KEY_PASSWORD, TRUST_STORE, TRUST_STORE_PASSWORD);
+    /** Every setting that is read. Stores are PKCS12 or JKS, told apart by their content. */
+    public static final List<String> NAMES =
+            List.of(KEY_STORE, KEY_STORE_PASSWORD, KEY_PASSWORD, TRUST_STORE, TRUST_STORE_PASSWORD);
 
-  private final Map<String, String> settings;
+    private final Map<String, String> settings;
 
-  private TlsSettings(Map<String, String> settings) {
-    this.settings = Map.copyOf(settings);
-  }
-
-  /** Empty if the settings name no store. One store alone is refused: TLS is always mutual. */
-  static Optional<TlsSettings> from(Map<String, String> settings) {
-    boolean identity = settings.containsKey(KEY_STORE);
-    if (identity != settings.containsKey(TRUST_STORE)) {
-      throw new Refusal(
-          "TLS to the witness is mutual; set both " + KEY_STORE + " and " + TRUST_STORE + ".");
+    private TlsSettings(Map<String, String> settings) {
+        this.settings = Map.copyOf(settings);
     }
-    return identity ? Optional.of(new TlsSettings(settings)) : Optional.empty();
-  }
 
-  /** Changes whenever a store or a password does, whatever the files' times say. */
-  String fingerprint() throws IOException, GeneralSecurityException {
-    MessageDigest digest = MessageDigest.getInstance("SHA-256");
-    digest.update(Files.readAllBytes(Path.of(settings.get(KEY_STORE))));
-    digest.update(Files.readAllBytes(Path.of(settings.get(TRUST_STORE))));
-    return HexFormat.of().formatHex(digest.digest()) + settings.hashCode();
-  }
+    /** Empty if the settings name no store. One store alone is refused: TLS is always mutual. */
+    static Optional<TlsSettings> from(Map<String, String> settings) {
+        boolean identity = settings.containsKey(KEY_STORE);
+        if (identity != settings.containsKey(TRUST_STORE)) {
+            throw new Refusal("TLS to the witness is mutual; set both " + KEY_STORE + " and " + TRUST_STORE + ".");
+        }
+        return identity ? Optional.of(new TlsSettings(settings)) : Optional.empty();
+    }
 
-  SSLContext context() throws IOException, GeneralSecurityException {
-    KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-    keys.init(
-        load(KEY_STORE, KEY_STORE_PASSWORD),
-        password(settings.containsKey(KEY_PASSWORD) ? KEY_PASSWORD : KEY_STORE_PASSWORD));
-    TrustManagerFactory trust =
-        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(load(TRUST_STORE, TRUST_STORE_PASSWORD));
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-    return context;
-  }
+    /** Changes whenever a store or a password does, whatever the files' times say. */
+    String fingerprint() throws IOException, GeneralSecurityException {
+        MessageDigest digest = MessageDigest.getInstance("SHA-256");
+        digest.update(Files.readAllBytes(Path.of(settings.get(KEY_STORE))));
+        digest.update(Files.readAllBytes(Path.of(settings.get(TRUST_STORE))));
+        return HexFormat.of().formatHex(digest.digest()) + settings.hashCode();
+    }
 
-  private KeyStore load(String location, String password)
-      throws IOException, GeneralSecurityException {
-    return KeyStore.getInstance(Path.of(settings.get(location)).toFile(), password(password));
-  }
+    SSLContext context() throws IOException, GeneralSecurityException {
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(
+                load(KEY_STORE, KEY_STORE_PASSWORD),
+                password(settings.containsKey(KEY_PASSWORD) ? KEY_PASSWORD : KEY_STORE_PASSWORD));
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(load(TRUST_STORE, TRUST_STORE_PASSWORD));
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        return context;
+    }
 
-  private char[] password(String name) {
-    return settings.getOrDefault(name, "").toCharArray();
-  }
+    private KeyStore load(String location, String password) throws IOException, GeneralSecurityException {
+        return KeyStore.getInstance(Path.of(settings.get(location)).toFile(), password(password));
+    }
+
+    private char[] password(String name) {
+        return settings.getOrDefault(name, "").toCharArray();
+    }
 }

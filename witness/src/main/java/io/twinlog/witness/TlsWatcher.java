@@ -1,11 +1,11 @@
 package io.twinlog.witness;
 
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.core.Refusal;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Notices when certificates or their passwords have been replaced. */
 final class TlsWatcher {

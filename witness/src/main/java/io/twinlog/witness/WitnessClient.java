@@ -1,25 +1,24 @@
 package io.twinlog.witness;
 
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.twinlog.core.call.Envelope;
-import io.twinlog.core.Futures;
-import java.util.Map;
 import io.twinlog.core.call.NoAnswer;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.store.Packet;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Reply;
-import javax.net.ssl.SSLContext;
-import java.util.function.Supplier;
-import java.net.URI;
-
+import io.twinlog.core.store.Packet;
 import java.net.ConnectException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Sends calls to witnesses. No call blocks its caller. */
 public final class WitnessClient {
@@ -52,7 +51,10 @@ public final class WitnessClient {
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).handle((response, failure) -> {
             if (failure != null) {
-                throw new NoAnswer(Futures.cause(failure) instanceof ConnectException ? "cannot connect" : Futures.message(failure));
+                throw new NoAnswer(
+                        Futures.cause(failure) instanceof ConnectException
+                                ? "cannot connect"
+                                : Futures.message(failure));
             }
             if (response.statusCode() != 200) {
                 throw new NoAnswer("something else answers there, with HTTP status " + response.statusCode());

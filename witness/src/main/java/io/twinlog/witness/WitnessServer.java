@@ -1,36 +1,35 @@
 package io.twinlog.witness;
 
-import io.twinlog.core.call.Envelope;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.store.Packet;
-import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Reply;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
-import java.util.concurrent.ScheduledExecutorService;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
-import io.twinlog.core.lease.WitnessLedger;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.Reply;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.lease.WitnessLedger;
+import io.twinlog.core.store.Packet;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a {@link WitnessLedger} over HTTP. It dials nobody and stores nothing. */
 public final class WitnessServer implements AutoCloseable {

@@ -1,14 +1,13 @@
 package io.twinlog.agent.protocol;
 
-import java.util.concurrent.CompletableFuture;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.History;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.report.Event;
-import java.util.function.Function;
 import java.util.List;
-
-import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.History;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The history topic, for a driver that must not block. */
 final class HistoryArchive implements Driver.Archive {
@@ -29,6 +28,8 @@ final class HistoryArchive implements Driver.Archive {
     }
 
     private <T> CompletableFuture<T> onWorker(Function<History, T> work) {
-        return CompletableFuture.supplyAsync(() -> work.apply(broker.service(History.class)), broker.threads().workers());
+        return CompletableFuture.supplyAsync(
+                () -> work.apply(broker.service(History.class)),
+                broker.threads().workers());
     }
 }

@@ -1,18 +1,5 @@
 package io.twinlog.agent.protocol;
 
-import java.util.function.BiFunction;
-import io.twinlog.core.call.Call;
-import java.util.concurrent.CompletableFuture;
-import io.twinlog.core.flip.Driver;
-import java.time.Duration;
-import io.twinlog.core.lease.LeaseCalls;
-import io.twinlog.core.lease.LeaseKeeper;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.twinlog.core.Refusal;
-import java.util.UUID;
-import io.twinlog.witness.WitnessClient;
-
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
@@ -21,6 +8,18 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.flip.Driver;
+import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.lease.LeaseKeeper;
+import io.twinlog.witness.WitnessClient;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the leases and the link driver in a broker. */
 public final class Protocol implements Component {
@@ -28,7 +27,8 @@ public final class Protocol implements Component {
     private static final Duration RELOAD_EVERY = Duration.ofSeconds(2);
 
     private final Broker broker;
-    private final WitnessClient witness = new WitnessClient(() -> Agent.settings().witness());
+    private final WitnessClient witness =
+            new WitnessClient(() -> Agent.settings().witness());
     private final LeaseKeeper leases;
     private final Driver driver;
 
@@ -37,7 +37,11 @@ public final class Protocol implements Component {
         this.broker = broker;
         leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
         driver = new Driver(
-                broker.network(), broker.threads().loop("driver"), broker, new HistoryArchive(broker), UUID::randomUUID);
+                broker.network(),
+                broker.threads().loop("driver"),
+                broker,
+                new HistoryArchive(broker),
+                UUID::randomUUID);
         broker.provide(WitnessTransport.class, witness::call);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
         broker.calls().serveAsync(LeaseCalls.AskStandby.class, Access.NODE, (ask, caller) -> leases.grant(ask));

@@ -1,23 +1,23 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.call.Address;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.Futures;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkState;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.call.Operator;
-import java.util.Optional;
-import io.twinlog.core.link.Order;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.Refusal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.Progress;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Checks an operator's order to flip, and stores it. From then on the pilots carry it out, with or without the caller. */
 final class FlipOrders {
@@ -48,7 +48,9 @@ final class FlipOrders {
     }
 
     private static boolean justHandedOver(LinkState state) {
-        return state.phase() == Phase.REJOINING && state.order() != null && state.order().kind() == Kind.SWITCHOVER;
+        return state.phase() == Phase.REJOINING
+                && state.order() != null
+                && state.order().kind() == Kind.SWITCHOVER;
     }
 
     private CompletableFuture<Progress> switchover(Link link, Order order, boolean dryRun) {
@@ -57,7 +59,10 @@ final class FlipOrders {
         }
         checkStandby(link);
         checkNotPaused(link);
-        return site.call(Address.peer(link.spec()), new DriverCalls.BeginHandover(link, order, dryRun), Site.LONG.dividedBy(3))
+        return site.call(
+                        Address.peer(link.spec()),
+                        new DriverCalls.BeginHandover(link, order, dryRun),
+                        Site.LONG.dividedBy(3))
                 .exceptionally(failure -> {
                     throw Futures.cause(failure) instanceof Refusal refusal
                             ? refusal
@@ -88,7 +93,7 @@ final class FlipOrders {
                         : peerAnswers.thenApply(answers -> vouch(link, order, obstacle.get(), call, answers)))
                 .thenCompose(checked -> call.dryRun()
                         ? DryRuns.promotion(site, link, checked)
-                        : site.commit(Transitions.seal(link, checked)).thenApply(sealed -> begun));
+                        : site.commit(Transitions.seal(link, checked)).thenApply(stored -> begun));
     }
 
     private static boolean waitsForWitness(Link link) {
@@ -130,18 +135,21 @@ final class FlipOrders {
             checkNotPaused(link);
             return dryRun ? DryRuns.rejoin(site, link, order, link) : completedFuture(begun(link, link.generation()));
         }
-        return pilots.contacts(link).require(link, "a cluster can rejoin only when it does").thenCompose(news -> {
-            Link writer = laterWriter(link, news.link());
-            checkNotPaused(writer);
-            if (link.phase() != Phase.DEPOSED) {
-                return site.await(() -> !site.sees(link.spec().id(), LinkState::inOffice), Site.QUICK)
-                        .thenCompose(deposed -> CompletableFuture.failedFuture(new Site.Overtaken(link.name())));
-            }
-            return dryRun
-                    ? DryRuns.rejoin(site, link, order, writer)
-                    : site.commit(Transitions.rejoin(link, writer, order))
-                            .thenApply(stored -> begun(link, writer.generation()));
-        });
+        return pilots.contacts(link)
+                .require(link, "a cluster can rejoin only when it does")
+                .thenCompose(news -> {
+                    Link writer = laterWriter(link, news.link());
+                    checkNotPaused(writer);
+                    if (link.phase() != Phase.DEPOSED) {
+                        return site.await(() -> !site.sees(link.spec().id(), LinkState::inOffice), Site.QUICK)
+                                .thenCompose(
+                                        deposed -> CompletableFuture.failedFuture(new Site.Overtaken(link.name())));
+                    }
+                    return dryRun
+                            ? DryRuns.rejoin(site, link, order, writer)
+                            : site.commit(Transitions.rejoin(link, writer, order))
+                                    .thenApply(stored -> begun(link, writer.generation()));
+                });
     }
 
     private static Link laterWriter(Link link, @Nullable Link peer) {
@@ -167,12 +175,13 @@ final class FlipOrders {
         if (link.state().arming().grantsItself()) {
             return completedFuture(site.describe(link));
         }
-        CompletableFuture<Boolean> sealed = pilots.contacts(link)
+        CompletableFuture<Boolean> overtaken = pilots.contacts(link)
                 .tellWitness(link)
-                .handle((standing, failure) -> failure == null && standing.floor().generation() > link.generation());
+                .handle((standing, failure) ->
+                        failure == null && standing.floor().generation() > link.generation());
         String summary = "Continued alone, since " + orderedBy + " vouched that the standby was dead.";
         return peerAnswers(link)
-                .thenCombine(sealed, (answers, superseded) -> {
+                .thenCombine(overtaken, (answers, superseded) -> {
                     if (answers || superseded) {
                         throw new Refusal("The other cluster of link '" + link.name() + "' "
                                 + (superseded ? "has been promoted" : "answers")
@@ -185,7 +194,9 @@ final class FlipOrders {
     }
 
     private CompletableFuture<Boolean> peerAnswers(Link link) {
-        return pilots.contacts(link).exchange(link, false).handle((news, failure) -> failure == null && news.link() != null);
+        return pilots.contacts(link)
+                .exchange(link, false)
+                .handle((news, failure) -> failure == null && news.link() != null);
     }
 
     private static void checkStandby(Link link) {

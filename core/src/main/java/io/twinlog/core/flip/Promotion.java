@@ -72,10 +72,10 @@ final class Promotion {
 
     /** The standby's own seal is this committed state. Only now may the witness be sealed, and the wait begin. */
     private CompletableFuture<Done> outlastLeases(Order order) {
-        CompletableFuture<?> sealed = order.vouched()
+        CompletableFuture<?> told = order.vouched()
                 ? completedFuture(Done.DONE)
                 : job.timeline.time("seal", job.retry(() -> job.contacts.tellWitness(link)));
-        return sealed.thenCompose(done -> job.timeline.time("lease_wait", job.sleep(LeaseRules.WAIT)));
+        return told.thenCompose(done -> job.timeline.time("lease_wait", job.sleep(LeaseRules.WAIT)));
     }
 
     private CompletableFuture<Done> cutMost(Set<PartitionId> partitions) {
