@@ -1,6 +1,8 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.agent.point.RecoveryPoints;
+import io.twinlog.agent.status.StatusService;
+import io.twinlog.agent.sync.TopicSync;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,6 +28,8 @@ final class Components {
         // Groups.
 
         // Topic sync and status.
+        all.add(new TopicSync(broker));
+        all.add(new StatusService(broker));
 
         return all;
     }

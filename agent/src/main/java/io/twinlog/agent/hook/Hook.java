@@ -17,6 +17,71 @@ enum Hook {
     RESPONSE("kafka.network.RequestChannel", "sendResponse", 2, "broker.BrokerAdvice$Respond"),
 
     // The controller.
+    /** Finds the controller. */
+    CONTROLLER_BUILD(
+            "org.apache.kafka.controller.QuorumController$Builder", "build", 0, "controller.ControllerAdvice$Build"),
+    /** Serves Twinlog's calls to the controller. */
+    CONTROLLER_REQUEST("kafka.server.ControllerApis", "handle", 2, "controller.ControllerAdvice$Handle"),
+    /** Says that a broker has the agent. */
+    BROKER_FEATURE(
+            "org.apache.kafka.server.BrokerFeatures",
+            "defaultSupportedFeatures",
+            1,
+            "controller.ControllerAdvice$BrokerFeature"),
+    /** Says that a controller has the agent. */
+    CONTROLLER_FEATURE(
+            "org.apache.kafka.controller.QuorumFeatures",
+            "defaultSupportedFeatureMap",
+            1,
+            "controller.ControllerAdvice$ControllerFeature"),
+    /** Starts a new topic in its band, and refuses clients on the standby. */
+    CREATE_TOPIC(
+            "org.apache.kafka.controller.ReplicationControlManager",
+            "createTopic",
+            6,
+            "controller.ControllerAdvice$CreateTopic"),
+    /** The same for new partitions. */
+    CREATE_PARTITIONS(
+            "org.apache.kafka.controller.ReplicationControlManager",
+            "createPartitions",
+            3,
+            "controller.ControllerAdvice$CreatePartitions"),
+    /** Keeps the standby's copies and the internal topics. */
+    DELETE_TOPIC(
+            "org.apache.kafka.controller.ReplicationControlManager",
+            "deleteTopic",
+            3,
+            "controller.ControllerAdvice$DeleteTopic"),
+    /** Keeps the standby's settings, and tiered storage out of links. */
+    ALTER_SETTINGS(
+            "org.apache.kafka.controller.ConfigurationControlManager",
+            "validateAlterConfig",
+            5,
+            "controller.ControllerAdvice$AlterSettings"),
+    /** Stops Kafka from electing uncleanly on the standby. */
+    AUTOMATIC_ELECTION(
+            "org.apache.kafka.controller.ConfigurationControlManager",
+            "uncleanLeaderElectionEnabledForTopic",
+            1,
+            "controller.ControllerAdvice$AutomaticElection"),
+    /** Stops operators from doing so. */
+    ORDERED_ELECTION(
+            "org.apache.kafka.controller.ReplicationControlManager",
+            "electLeader",
+            4,
+            "controller.ControllerAdvice$OrderedElection"),
+    /** Drops the blocks of producer IDs that a broker took before its cluster had a range. */
+    ISSUE_PRODUCER_ID(
+            "org.apache.kafka.coordinator.transaction.RPCProducerIdManager",
+            "generateProducerId",
+            0,
+            "sync.ProducerIdAdvice$Issue"),
+    /** Moves a restarted transactional producer into that range. */
+    RESTART_PRODUCER(
+            "kafka.coordinator.transaction.TransactionCoordinator",
+            "prepareInitProducerIdTransit",
+            5,
+            "sync.ProducerIdAdvice$Restart"),
 
     // Mirroring.
 

@@ -1,0 +1,112 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.sync.AccessEntry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.metadata.UserScramCredentialRecord;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.metadata.ScramCredentialData;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.jspecify.annotations.Nullable;
+
+/** Kafka's ACLs, quotas and SCRAM credentials as {@link AccessEntry}, and back. */
+public final class AccessCodec {
+    /** Stands for the default user or client ID of a quota. No name can be it, since each has a prefix. */
+    private static final String DEFAULT_NAME = "default";
+
+    private static final String NAMED = "=";
+
+    private AccessCodec() {}
+
+    public static AccessEntry of(StandardAcl acl) {
+        return new AccessEntry(
+                AccessEntry.Kind.ACL,
+                List.of(
+                        acl.principal(),
+                        acl.permissionType().name(),
+                        acl.operation().name(),
+                        acl.resourceType().name(),
+                        acl.patternType().name(),
+                        acl.resourceName(),
+                        acl.host()),
+                "",
+                false);
+    }
+
+    public static StandardAcl acl(AccessEntry entry) {
+        List<String> key = entry.key();
+        return new StandardAcl(
+                ResourceType.valueOf(key.get(3)),
+                key.get(5),
+                PatternType.valueOf(key.get(4)),
+                key.get(0),
+                key.get(6),
+                AclOperation.valueOf(key.get(2)),
+                AclPermissionType.valueOf(key.get(1)));
+    }
+
+    public static AccessEntry of(ClientQuotaEntity entity, String quota, double value) {
+        List<String> key = new ArrayList<>(List.of(quota));
+        new TreeMap<>(entity.entries())
+                .forEach((type, name) -> Collections.addAll(key, type, name == null ? DEFAULT_NAME : NAMED + name));
+        return new AccessEntry(AccessEntry.Kind.QUOTA, key, Double.toString(value), false);
+    }
+
+    public static ClientQuotaEntity entity(AccessEntry entry) {
+        Map<String, @Nullable String> entity = new HashMap<>();
+        for (int i = 1; i < entry.key().size(); i += 2) {
+            String name = entry.key().get(i + 1);
+            entity.put(entry.key().get(i), name.equals(DEFAULT_NAME) ? null : name.substring(NAMED.length()));
+        }
+        return new ClientQuotaEntity(entity);
+    }
+
+    static ClientQuotaAlteration quota(AccessEntry entry, boolean remove) {
+        Double value = remove ? null : Double.valueOf(entry.value());
+        return new ClientQuotaAlteration(
+                entity(entry), List.of(new ClientQuotaAlteration.Op(entry.key().get(0), value)));
+    }
+
+    /** The value is what the broker stores: keys derived from the password, never the password. */
+    public static AccessEntry of(String user, ScramMechanism mechanism, ScramCredentialData credential) {
+        HexFormat hex = HexFormat.of();
+        String value = String.join(
+                ",",
+                hex.formatHex(credential.salt()),
+                hex.formatHex(credential.storedKey()),
+                hex.formatHex(credential.serverKey()),
+                Integer.toString(credential.iterations()));
+        return new AccessEntry(AccessEntry.Kind.SCRAM, List.of(user, mechanism.name()), value, false);
+    }
+
+    static UserScramCredentialRecord credential(AccessEntry entry) {
+        String[] parts = entry.value().split(",", -1);
+        HexFormat hex = HexFormat.of();
+        return new ScramCredentialData(
+                        hex.parseHex(parts[0]),
+                        hex.parseHex(parts[1]),
+                        hex.parseHex(parts[2]),
+                        Integer.parseInt(parts[3]))
+                .toRecord(entry.key().get(0), mechanism(entry));
+    }
+
+    static ScramMechanism mechanism(AccessEntry entry) {
+        ScramMechanism mechanism = ScramMechanism.valueOf(entry.key().get(1));
+        if (mechanism == ScramMechanism.UNKNOWN) {
+            throw new Refusal("The SCRAM mechanism of " + entry + " is unknown; upgrade Kafka on the standby.");
+        }
+        return mechanism;
+    }
+}

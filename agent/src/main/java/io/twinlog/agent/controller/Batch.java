@@ -1,0 +1,50 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.core.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.metadata.NoOpRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+
+/** The records of one change to the metadata log. It holds no more than the controller can append without resigning. */
+final class Batch {
+    /** Kafka's limits are 10,000 records and 8 MiB. */
+    static final int MAX_RECORDS = 8_000;
+
+    private static final long MAX_BYTES = 6L << 20;
+
+    private final List<ApiMessageAndVersion> records = new ArrayList<>();
+    private long bytes;
+
+    int room() {
+        return MAX_RECORDS - records.size();
+    }
+
+    void add(ApiMessage record) {
+        if (!offer(List.of(new ApiMessageAndVersion(record, (short) 0)))) {
+            throw new Refusal(
+                    "The change does not fit one batch of the metadata log; split the link into smaller ones.");
+        }
+    }
+
+    /** Adds all or none. Measuring a record also finds a string that is too long, before the append would. */
+    boolean offer(List<ApiMessageAndVersion> more) {
+        long size = 0;
+        for (ApiMessageAndVersion record : more) {
+            size += record.message().size(new ObjectSerializationCache(), record.version());
+        }
+        if (more.size() > room() || bytes + size > MAX_BYTES) {
+            return false;
+        }
+        bytes += size;
+        records.addAll(more);
+        return true;
+    }
+
+    /** Never empty: only a committed record proves that the controller which answers had not been deposed. */
+    List<ApiMessageAndVersion> records() {
+        return records.isEmpty() ? List.of(new ApiMessageAndVersion(new NoOpRecord(), (short) 0)) : records;
+    }
+}

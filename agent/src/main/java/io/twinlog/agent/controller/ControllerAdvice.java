@@ -1,0 +1,132 @@
+package io.twinlog.agent.controller;
+
+import java.util.List;
+import java.util.Map;
+import kafka.server.ControllerApis;
+import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.feature.Features;
+import org.apache.kafka.common.feature.SupportedVersionRange;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.metadata.VersionRange;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
+
+/** The advice that joins a controller to {@link ControllerHooks}, and advertises the agent. */
+@SuppressWarnings("UnusedVariable")
+final class ControllerAdvice {
+    private ControllerAdvice() {}
+
+    static final class Build {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return QuorumController controller) {
+            ControllerHooks.built(controller);
+        }
+    }
+
+    static final class Handle {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(@Advice.This ControllerApis apis, @Advice.Argument(0) Request request) {
+            return ControllerHooks.request(apis, request);
+        }
+    }
+
+    static final class BrokerFeature {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return(readOnly = false) Features<SupportedVersionRange> features) {
+            features = AgentFeature.advertiseOnBroker(features);
+        }
+    }
+
+    static final class ControllerFeature {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return Map<String, VersionRange> features) {
+            AgentFeature.advertiseOnController(features);
+        }
+    }
+
+    static final class CreateTopic {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static @Nullable ApiError enter(
+                @Advice.Argument(1) CreatableTopic topic,
+                @Advice.Argument(2) List<ApiMessageAndVersion> records,
+                @Advice.Local("from") int from) {
+            from = records.size();
+            return ControllerHooks.refuseCreation(topic.name());
+        }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(1) CreatableTopic topic,
+                @Advice.Argument(2) List<ApiMessageAndVersion> records,
+                @Advice.Local("from") int from,
+                @Advice.Enter @Nullable ApiError refusal,
+                @Advice.Return(readOnly = false) ApiError result) {
+            result = refusal != null ? refusal : result;
+            ControllerHooks.planned(topic.name(), records, from);
+        }
+    }
+
+    static final class CreatePartitions {
+        @Advice.OnMethodEnter
+        static int enter(
+                @Advice.Argument(1) CreatePartitionsTopic topic,
+                @Advice.Argument(2) List<ApiMessageAndVersion> records) {
+            ControllerHooks.checkGrowth(topic.name());
+            return records.size();
+        }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(1) CreatePartitionsTopic topic,
+                @Advice.Argument(2) List<ApiMessageAndVersion> records,
+                @Advice.Enter int from) {
+            ControllerHooks.planned(topic.name(), records, from);
+        }
+    }
+
+    static final class DeleteTopic {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.Argument(1) Uuid topic) {
+            ControllerHooks.checkDeletion(topic);
+        }
+    }
+
+    static final class AlterSettings {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(0) ConfigResource resource,
+                @Advice.Argument(1) List<ApiMessageAndVersion> set,
+                @Advice.Argument(2) List<ApiMessageAndVersion> removed,
+                @Advice.Argument(3) boolean creating,
+                @Advice.Return(readOnly = false) ApiError result) {
+            ApiError refusal = ControllerHooks.refuseSettings(resource, set, removed, creating);
+            result = refusal != null ? refusal : result;
+        }
+    }
+
+    static final class AutomaticElection {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Argument(0) String topic, @Advice.Return(readOnly = false) boolean unclean) {
+            unclean = unclean && ControllerHooks.refuseUncleanElection(topic) == null;
+        }
+    }
+
+    static final class OrderedElection {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static @Nullable ApiError enter(@Advice.Argument(0) String topic, @Advice.Argument(2) ElectionType type) {
+            return type == ElectionType.UNCLEAN ? ControllerHooks.refuseUncleanElection(topic) : null;
+        }
+
+        @Advice.OnMethodExit
+        static void exit(@Advice.Enter @Nullable ApiError refusal, @Advice.Return(readOnly = false) ApiError result) {
+            result = refusal != null ? refusal : result;
+        }
+    }
+}

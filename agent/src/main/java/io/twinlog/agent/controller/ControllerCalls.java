@@ -1,0 +1,30 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.TopicSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** The calls by which a driver changes its own cluster's topics, producer IDs and permissions. */
+public interface ControllerCalls {
+    /** On the standby: creates, grows and reconfigures topics. It does as many as fit one batch; ask again for the rest. */
+    record MirrorTopics(LinkVersion link, List<TopicSpec> topics) implements Call<Applied> {}
+
+    /** On the standby: deletes copies, by topic ID. */
+    record DropTopics(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
+
+    /** Moves the cluster into its own range of producer IDs, if every node has the agent. */
+    record ClaimProducerIds() implements Call<Applied> {}
+
+    /** On the standby: sets and removes ACLs, quotas and credentials. */
+    record MirrorAccess(LinkVersion link, List<AccessEntry> put, List<AccessEntry> remove) implements Call<Applied> {}
+
+    /**
+     * @param offset the place in the metadata log
+     * @param refused Kafka's reason for each thing that it declined
+     */
+    record Applied(long offset, Map<String, String> refused) {}
+}

@@ -1,0 +1,69 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.agent.Agent;
+import java.util.List;
+import java.util.Objects;
+import kafka.server.ControllerApis;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
+
+/** What the controller's advice calls. A process has one controller at most. Null lets Kafka go ahead. */
+public final class ControllerHooks {
+    private static volatile @Nullable ControllerNode node;
+
+    private ControllerHooks() {}
+
+    public static void built(QuorumController controller) {
+        try {
+            node = new ControllerNode(controller);
+        } catch (RuntimeException | LinkageError e) {
+            throw Agent.halt(e);
+        }
+    }
+
+    public static boolean request(ControllerApis apis, Request request) {
+        return Objects.requireNonNull(node).calls().intercept(request, apis.requestChannel(), apis.authHelper());
+    }
+
+    public static @Nullable ApiError refuseCreation(String topic) {
+        return guard().create(topic).orElse(null);
+    }
+
+    public static void checkGrowth(String topic) {
+        guard().grow(topic).ifPresent(ControllerHooks::refuse);
+    }
+
+    public static void checkDeletion(Uuid topic) {
+        guard().delete(topic).ifPresent(ControllerHooks::refuse);
+    }
+
+    public static @Nullable ApiError refuseSettings(
+            ConfigResource resource,
+            List<ApiMessageAndVersion> set,
+            List<ApiMessageAndVersion> removed,
+            boolean creating) {
+        return guard().configure(resource, set, removed, creating).orElse(null);
+    }
+
+    public static @Nullable ApiError refuseUncleanElection(String topic) {
+        return guard().electUncleanly(topic).orElse(null);
+    }
+
+    public static void planned(String topic, List<ApiMessageAndVersion> records, int from) {
+        guard().startInBand(topic, records, from);
+    }
+
+    private static void refuse(ApiError error) {
+        throw error.exception();
+    }
+
+    /** Kafka opens the controller's listeners after building it, so no operation can come first. */
+    private static TopicGuard guard() {
+        return Objects.requireNonNull(node).guard();
+    }
+}

@@ -1,0 +1,75 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.CallServer;
+import io.twinlog.agent.call.Threads;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.sync.ProducerIdRanges;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.apache.kafka.common.metadata.ProducerIdsRecord;
+import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogQuorum;
+
+/** Twinlog inside one controller: a store that dials nobody. Only the active controller's operations succeed. */
+final class ControllerNode {
+    private final MetadataLog log;
+    private final CallServer calls;
+    private final TopicGuard guard;
+
+    ControllerNode(QuorumController controller) {
+        log = new MetadataLog(new TwinlogQuorum(controller));
+        calls = new CallServer(controller.clusterId(), new Threads().workers());
+        guard = new TopicGuard(log);
+        LinkStore store = new LinkStore(log);
+        Epochs epochs = new Epochs(log);
+        MirrorTopics topics = new MirrorTopics(log);
+        MirrorAccess access = new MirrorAccess(log);
+        serve(Store.ReadLinks.class, call -> store.read());
+        serve(Store.CommitLink.class, store::commit);
+        serve(Store.RaiseEpochs.class, epochs::raise);
+        serve(Store.BumpEpochs.class, epochs::bump);
+        serve(ControllerCalls.MirrorAccess.class, access::apply);
+        serveWrite(ControllerCalls.MirrorTopics.class, topics::apply);
+        serveWrite(ControllerCalls.DropTopics.class, topics::drop);
+        serveWrite(
+                ControllerCalls.ClaimProducerIds.class,
+                (call, batch) -> claimProducerIds(controller.clusterId(), batch));
+    }
+
+    CallServer calls() {
+        return calls;
+    }
+
+    TopicGuard guard() {
+        return guard;
+    }
+
+    private <R, C extends Call<R>> void serve(Class<C> type, Function<C, CompletableFuture<R>> handler) {
+        // Kafka completes futures on the controller's thread, which must not be the one to encode an answer.
+        calls.serveAsync(
+                type, Access.NODE, (call, caller) -> handler.apply(call).whenCompleteAsync((answer, failure) -> {}));
+    }
+
+    private <C extends Call<ControllerCalls.Applied>> void serveWrite(
+            Class<C> type, BiFunction<C, Batch, Map<String, String>> operation) {
+        serve(
+                type,
+                call -> log.write(type.getSimpleName(), batch -> operation.apply(call, batch))
+                        .thenApply(written -> new ControllerCalls.Applied(written.offset(), written.answer())));
+    }
+
+    private Map<String, String> claimProducerIds(String clusterId, Batch batch) {
+        TwinlogQuorum quorum = log.quorum();
+        AgentFeature.checkEveryNode(quorum.brokers(), quorum.controllers());
+        long next = ProducerIdRanges.nextWhenLinked(clusterId, quorum.nextProducerId());
+        // Replaying a record that does not raise the next ID would kill the controller.
+        if (next > quorum.nextProducerId()) {
+            batch.add(new ProducerIdsRecord().setBrokerId(-1).setBrokerEpoch(-1).setNextProducerId(next));
+        }
+        return Map.of();
+    }
+}

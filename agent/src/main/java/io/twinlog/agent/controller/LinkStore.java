@@ -1,0 +1,116 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.store.StateCodec;
+import io.twinlog.core.sync.LinkRules;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and changes links in the metadata log. */
+final class LinkStore {
+    private final MetadataLog log;
+
+    private @Nullable CompletableFuture<Store.Links> queuedRead;
+
+    LinkStore(MetadataLog log) {
+        this.log = log;
+    }
+
+    /**
+     * Reads the links and commits a record after them. Callers share a read that has not begun; one that has begun
+     * could miss a change that was acknowledged before they asked.
+     */
+    synchronized CompletableFuture<Store.Links> read() {
+        if (queuedRead == null || queuedRead.isDone()) {
+            queuedRead = log.write("ReadLinks", batch -> {
+                        closeRead();
+                        return log.links();
+                    })
+                    .thenApply(read -> new Store.Links(read.answer(), read.offset()));
+        }
+        return queuedRead.copy();
+    }
+
+    private synchronized void closeRead() {
+        queuedRead = null;
+    }
+
+    CompletableFuture<Store.Committed> commit(Store.CommitLink commit) {
+        return log.write("CommitLink", batch -> commit(commit, batch)).thenApply(MetadataLog.Written::answer);
+    }
+
+    private Store.Committed commit(Store.CommitLink commit, Batch batch) {
+        LinkVersion expected = commit.expected();
+        List<Link> links = log.links();
+        Link current = links.stream()
+                .filter(link -> link.name().equals(expected.name()))
+                .findFirst()
+                .orElse(null);
+        if (current == null ? expected.version() != 0 : !current.at().equals(expected)) {
+            return new Store.Committed(false, current);
+        }
+        Link next = commit.next();
+        if (next != null) {
+            checkSuccessor(commit, current, next);
+            AgentFeature.require(log.quorum(), batch);
+        } else if (current != null) {
+            dropShadows(current.spec(), batch);
+            if (links.size() == 1) {
+                AgentFeature.release(batch);
+            }
+        }
+        StateCodec.changes(log.quorum().settings(LinkView.STATE), commit)
+                .forEach((key, value) -> batch.add(new ConfigRecord()
+                        .setResourceType(LinkView.STATE.type().id())
+                        .setResourceName(LinkView.STATE.name())
+                        .setName(key)
+                        .setValue(value.isEmpty() ? null : value)));
+        return new Store.Committed(true, next);
+    }
+
+    /** Every node decodes what is stored, so nothing is stored that it could not. */
+    private void checkSuccessor(Store.CommitLink commit, @Nullable Link current, Link next) {
+        boolean named = next.name().equals(commit.expected().name())
+                && isKey(next.name())
+                && commit.attachments().keySet().stream().allMatch(LinkStore::isKey);
+        boolean follows = current == null
+                ? next.state().version() > 0
+                : next.equals(current)
+                        || (next.spec().id().equals(current.spec().id())
+                                && next.state().version() > current.state().version());
+        if (!named || !follows) {
+            throw new Refusal(
+                    "The change to link " + commit.expected().name()
+                            + " has a bad name or does not raise its version; use only letters, digits, '.', '_' and '-' in names.");
+        }
+        if (next.generation() < 0 || next.generation() > EpochBands.LAST_GENERATION) {
+            throw new Refusal("Link " + next.name() + " has used all " + EpochBands.LAST_GENERATION
+                    + " generations; move its data to new topics in a new link.");
+        }
+        if (current == null || !current.spec().topics().equals(next.spec().topics())) {
+            LinkRules.checkOverlap(
+                    next.spec(), log.links(), log.quorum().topics().keySet());
+            Epochs.checkNoneAbove(log.quorum(), next);
+        }
+    }
+
+    private static boolean isKey(String name) {
+        return name.matches("[^/#]{1,200}");
+    }
+
+    private void dropShadows(LinkSpec link, Batch batch) {
+        for (Shadow shadow : Shadow.values()) {
+            log.quorum().topicId(shadow.topic(link)).ifPresent(id -> batch.add(new RemoveTopicRecord().setTopicId(id)));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.store.StateCodec;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.controller.TwinlogQuorum;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs Twinlog's operations on the controller's thread, so that no failure of theirs reaches Kafka. */
+final class MetadataLog {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataLog.class);
+    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final TwinlogQuorum quorum;
+
+    // Only the controller's thread uses these.
+    private boolean inOwnOperation;
+    private Map<String, String> decodedFrom = Map.of();
+    private List<Link> decoded = List.of();
+
+    record Written<T>(T answer, long offset) {}
+
+    MetadataLog(TwinlogQuorum quorum) {
+        this.quorum = quorum;
+    }
+
+    TwinlogQuorum quorum() {
+        return quorum;
+    }
+
+    /** Completes once the operation's records are committed. If it throws, nothing is written. */
+    <T> CompletableFuture<Written<T>> write(String name, Function<Batch, T> operation) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        return quorum.write("twinlog" + name, QUEUE_TIMEOUT, () -> {
+                    inOwnOperation = true;
+                    try {
+                        Batch batch = new Batch();
+                        answer.complete(operation.apply(batch));
+                        return batch.records();
+                    } catch (RuntimeException | LinkageError e) {
+                        if (!(e instanceof Refusal || e instanceof NoAnswer)) {
+                            LOG.error("Twinlog operation failed: operation={}", name, e);
+                        }
+                        answer.completeExceptionally(e);
+                        return List.of();
+                    } finally {
+                        inOwnOperation = false;
+                    }
+                })
+                .thenCompose(offset -> answer.thenApply(value -> new Written<>(value, offset)));
+    }
+
+    /** Whether Kafka is planning records for Twinlog, rather than for a client. */
+    boolean inOwnOperation() {
+        return inOwnOperation;
+    }
+
+    List<Link> links() {
+        Map<String, String> settings = quorum.settings(LinkView.STATE);
+        if (!settings.equals(decodedFrom)) {
+            decoded = List.copyOf(StateCodec.links(settings));
+            decodedFrom = settings;
+        }
+        return decoded;
+    }
+
+    /** The link, if it has not moved on. */
+    Link linkAt(LinkVersion version) {
+        return links().stream()
+                .filter(link -> link.at().equals(version))
+                .findFirst()
+                .orElseThrow(() ->
+                        new NoAnswer("Link " + version.name() + " is no longer at version " + version.version() + "."));
+    }
+
+    /** The link, if it has not moved on and this cluster mirrors it. */
+    Link mirroringAt(LinkVersion version) {
+        Link link = linkAt(version);
+        if (!link.phase().mirrors()) {
+            throw new Refusal(
+                    "This cluster does not mirror link " + link.name() + "; send the command to the standby.");
+        }
+        return link;
+    }
+
+    static boolean isShadow(LinkSpec link, String topic) {
+        return Internal.isTwinlogs(topic)
+                && Arrays.stream(Shadow.values())
+                        .anyMatch(shadow -> shadow.topic(link).equals(topic));
+    }
+}

@@ -1,0 +1,126 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.sync.TopicSettings;
+import io.twinlog.core.sync.TopicSpec;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.controller.TwinlogQuorum;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+
+/**
+ * Makes and drops the standby's topics. Kafka checks and places each one, and its records then get the writer's topic
+ * ID. A record that cannot be replayed kills the controller, so names and IDs are checked here first.
+ */
+final class MirrorTopics {
+    /** A wider topic is created with this many partitions, and grown by later calls. */
+    private static final int MAX_NEW_PARTITIONS = Batch.MAX_RECORDS / 2;
+
+    private final MetadataLog log;
+    private final TwinlogQuorum quorum;
+
+    MirrorTopics(MetadataLog log) {
+        this.log = log;
+        this.quorum = log.quorum();
+    }
+
+    Map<String, String> apply(ControllerCalls.MirrorTopics call, Batch batch) {
+        LinkSpec link = log.mirroringAt(call.link()).spec();
+        Map<String, String> refused = new TreeMap<>();
+        Set<Object> seen = new HashSet<>();
+        for (TopicSpec topic : call.topics()) {
+            try {
+                if (!link.coversTopic(topic.name()) && !MetadataLog.isShadow(link, topic.name())) {
+                    throw new Refusal("The link does not cover it.");
+                }
+                if (!seen.add(topic.name()) || !seen.add(topic.id())) {
+                    throw new Refusal("It is listed twice.");
+                }
+                if (!batch.offer(plan(topic))) {
+                    break;
+                }
+            } catch (ApiException | Refusal e) {
+                refused.put(topic.name(), Futures.message(e));
+            }
+        }
+        return refused;
+    }
+
+    private List<ApiMessageAndVersion> plan(TopicSpec topic) {
+        Uuid id = LinkView.kafkaId(topic.id());
+        Optional<Uuid> existing = quorum.topicId(topic.name());
+        if (existing.isEmpty()) {
+            return create(topic, id);
+        }
+        if (!existing.get().equals(id)) {
+            throw new Refusal("The standby has another topic of this name.");
+        }
+        List<ApiMessageAndVersion> records = new ArrayList<>(reconfigure(topic));
+        int partitions = quorum.partitionCount(id);
+        if (partitions < topic.partitions()) {
+            records.addAll(
+                    quorum.planPartitions(topic.name(), Math.min(topic.partitions(), partitions + MAX_NEW_PARTITIONS)));
+        }
+        return records;
+    }
+
+    private List<ApiMessageAndVersion> create(TopicSpec topic, Uuid id) {
+        if (Uuid.RESERVED.contains(id) || quorum.topicName(id).isPresent()) {
+            throw new Refusal("Its topic ID is in use on the standby under another name.");
+        }
+        CreatableTopic request = new CreatableTopic()
+                .setName(topic.name())
+                .setNumPartitions(Math.min(topic.partitions(), MAX_NEW_PARTITIONS))
+                .setReplicationFactor((short) topic.replicationFactor());
+        topic.settings()
+                .forEach((key, value) -> request.configs()
+                        .add(new CreatableTopicConfig().setName(key).setValue(value)));
+        List<ApiMessageAndVersion> records = quorum.planTopic(request);
+        for (ApiMessageAndVersion record : records) {
+            if (record.message() instanceof TopicRecord created) {
+                created.setTopicId(id);
+            } else if (record.message() instanceof PartitionRecord partition) {
+                partition.setTopicId(id);
+            }
+        }
+        return records;
+    }
+
+    private List<ApiMessageAndVersion> reconfigure(TopicSpec topic) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+        Map<String, Map.Entry<AlterConfigOp.OpType, String>> changes = new TreeMap<>();
+        quorum.settings(resource).keySet().stream()
+                .filter(key -> !TopicSettings.isLocal(key))
+                .forEach(key -> changes.put(key, Map.entry(AlterConfigOp.OpType.DELETE, "")));
+        topic.settings().forEach((key, value) -> changes.put(key, Map.entry(AlterConfigOp.OpType.SET, value)));
+        return quorum.planSettings(resource, changes);
+    }
+
+    Map<String, String> drop(ControllerCalls.DropTopics call, Batch batch) {
+        LinkSpec link = log.mirroringAt(call.link()).spec();
+        call.topics().stream()
+                .distinct()
+                .map(LinkView::kafkaId)
+                .filter(id -> quorum.topicName(id).filter(link::coversTopic).isPresent())
+                .limit(batch.room())
+                .forEach(id -> batch.add(new RemoveTopicRecord().setTopicId(id)));
+        return Map.of();
+    }
+}

@@ -1,0 +1,148 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.TopicSettings;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What clients may do to linked topics. It runs inside Kafka's own operations, where any exception but an
+ * {@link ApiException} would make the controller resign, so a failure becomes a refusal.
+ */
+final class TopicGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(TopicGuard.class);
+
+    private final MetadataLog log;
+
+    TopicGuard(MetadataLog log) {
+        this.log = log;
+    }
+
+    Optional<ApiError> create(String topic) {
+        return check(() -> {
+            List<String> covering = log.links().stream()
+                    .filter(link -> link.spec().coversTopic(topic))
+                    .map(Link::name)
+                    .toList();
+            return covering.size() > 1
+                    ? Optional.of("Links " + Names.some(covering) + " would each cover " + topic
+                            + "; exclude it from all but one with 'twinlog link alter'.")
+                    : readOnly(topic, "create");
+        });
+    }
+
+    Optional<ApiError> grow(String topic) {
+        return check(() -> readOnly(topic, "add partitions to"));
+    }
+
+    Optional<ApiError> delete(Uuid id) {
+        return check(() -> log.quorum()
+                .topicName(id)
+                .flatMap(topic -> Internal.isInternal(topic) && !log.links().isEmpty()
+                        ? Optional.of("Twinlog's links depend on " + topic + "; delete every link before this topic.")
+                        : readOnly(topic, "delete")));
+    }
+
+    Optional<ApiError> configure(
+            ConfigResource resource,
+            List<ApiMessageAndVersion> set,
+            List<ApiMessageAndVersion> removed,
+            boolean creating) {
+        if (resource.type() != ConfigResource.Type.TOPIC) {
+            return Optional.empty();
+        }
+        String topic = resource.name();
+        return check(() -> {
+            List<ConfigRecord> changes = Stream.concat(set.stream(), removed.stream())
+                    .map(record -> (ConfigRecord) record.message())
+                    .toList();
+            if (changes.stream().anyMatch(TopicGuard::enablesTiering)
+                    && owner(topic).isPresent()) {
+                return Optional.of("Tiered storage cannot be mirrored; exclude " + topic + " from its link first.");
+            }
+            return creating || changes.stream().allMatch(change -> TopicSettings.isLocal(change.name()))
+                    ? Optional.empty()
+                    : readOnly(topic, "reconfigure");
+        });
+    }
+
+    private static boolean enablesTiering(ConfigRecord change) {
+        return change.name().equals(TopicSettings.TIERED)
+                && change.value() != null
+                && Boolean.parseBoolean(change.value().trim());
+    }
+
+    /** A replica that is out of sync may lack records of the recovery point, or still hold a suffix. */
+    Optional<ApiError> electUncleanly(String topic) {
+        return check(
+                () -> owner(topic)
+                        .filter(link -> !link.phase().writerSide() || MetadataLog.isShadow(link.spec(), topic))
+                        .map(
+                                link -> "A standby's copy of " + topic
+                                        + " never elects a leader uncleanly; start a broker that held an in-sync replica, with an empty disk if need be."));
+    }
+
+    /** Puts the partitions that Kafka has just planned, from the given record on, into their band. */
+    void startInBand(String topic, List<ApiMessageAndVersion> records, int from) {
+        try {
+            int floor = Epochs.floor(log.links(), topic);
+            for (ApiMessageAndVersion record : records.subList(from, records.size())) {
+                if (record.message() instanceof PartitionRecord partition) {
+                    partition.setLeaderEpoch(floor);
+                }
+            }
+        } catch (RuntimeException e) {
+            records.subList(from, records.size()).clear();
+            throw failed(e).exception();
+        }
+    }
+
+    private Optional<Link> owner(String topic) {
+        return log.links().stream()
+                .filter(link -> link.spec().coversTopic(topic) || MetadataLog.isShadow(link.spec(), topic))
+                .findFirst();
+    }
+
+    private Optional<String> readOnly(String topic, String verb) {
+        return owner(topic).flatMap(link -> {
+            if (MetadataLog.isShadow(link.spec(), topic)) {
+                return Optional.of("Cannot " + verb + " " + topic + ": it belongs to link " + link.name()
+                        + " and goes away with it.");
+            }
+            return link.phase().takesWrites()
+                    ? Optional.empty()
+                    : Optional.of("Cannot " + verb + " " + topic + " here: link " + link.name()
+                            + " covers it and this cluster is not the writer; do it on the writer.");
+        });
+    }
+
+    private Optional<ApiError> check(Supplier<Optional<String>> rule) {
+        try {
+            return log.inOwnOperation()
+                    ? Optional.empty()
+                    : rule.get().map(reason -> new ApiError(Errors.POLICY_VIOLATION, reason));
+        } catch (RuntimeException e) {
+            return Optional.of(failed(e));
+        }
+    }
+
+    private static ApiError failed(RuntimeException e) {
+        LOG.error("Cannot tell whether a topic is linked, so the change is refused", e);
+        return new ApiError(Errors.POLICY_VIOLATION, "Twinlog cannot read its links: " + Futures.message(e));
+    }
+}

@@ -1,0 +1,54 @@
+package io.twinlog.agent.status;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.Names;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.image.TopicImage;
+
+/** What a cluster's metadata alone shows to be wrong with a link. */
+final class ClusterProblems {
+    private ClusterProblems() {}
+
+    static List<Problem> of(LinkView view, Link link) {
+        List<String> leaderless = new ArrayList<>();
+        List<String> alone = new ArrayList<>();
+        for (TopicImage topic : view.topics(link)) {
+            topic.partitions().forEach((index, partition) -> {
+                if (!partition.hasLeader()) {
+                    leaderless.add(topic.name() + "-" + index);
+                } else if (partition.isr.length == 1 && partition.replicas.length > 1) {
+                    alone.add(topic.name() + "-" + index);
+                }
+            });
+        }
+        List<Problem> problems = new ArrayList<>();
+        boolean standby = !link.phase().writerSide();
+        if (!leaderless.isEmpty()) {
+            problems.add(new Problem(
+                    "leaderless",
+                    standby,
+                    "There is no leader for " + Names.some(leaderless)
+                            + (standby ? ", which a failover would leave closed." : "."),
+                    "Start the brokers that hold their replicas."));
+        }
+        if (standby && !alone.isEmpty()) {
+            problems.add(new Problem(
+                    "one-replica",
+                    false,
+                    "Only one replica of " + Names.some(alone)
+                            + " is in sync, which may be too few to take writes after a flip.",
+                    "Start the standby's other brokers, or let them catch up."));
+        }
+        if (!standby && view.image().topics().getTopic("__share_group_state") != null) {
+            problems.add(new Problem(
+                    "share-groups",
+                    false,
+                    "Share groups are in use, and their progress is not mirrored.",
+                    "After a flip, reset each share group's offsets with kafka-share-groups."));
+        }
+        return problems;
+    }
+}

@@ -1,0 +1,151 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.controller.AccessCodec;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.AccessPlan;
+import io.twinlog.core.sync.AccessScope;
+import io.twinlog.core.sync.Names;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+
+/** The standby's side of permissions: makes the ACLs, quotas and credentials that cross over match the writer's. */
+final class AccessSync {
+    private static final int ENTRIES_PER_CALL = 1_000;
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+    private final LocalAccess access;
+
+    AccessSync(Broker broker, LocalMetadata metadata, LocalAccess access) {
+        this.broker = broker;
+        this.metadata = metadata;
+        this.access = access;
+    }
+
+    /** Blocks, and returns what could not cross over. */
+    List<Problem> apply(Link link, LocalAccess.Listing writer) {
+        LinkView view = metadata.seen().view();
+        AccessScope scope = access.scope(link, writer.superUsers());
+        Set<String> ledger = new TreeSet<>(LocalAccess.ledger(view, link).fingerprints());
+        Set<String> shared = new HashSet<>(ledger);
+        shared.addAll(writer.ledger().fingerprints());
+        List<AccessEntry> offered = writer.entries().stream()
+                .filter(entry -> LocalAccess.covers(scope, entry))
+                .toList();
+        AccessPlan plan = AccessPlan.between(offered, LocalAccess.entries(view.image(), scope), shared);
+        List<String> own = view.image().topics().topicsByName().keySet().stream()
+                .filter(topic -> !Internal.isInternal(topic) && view.linkOfTopic(topic) == null)
+                .toList();
+        Map<Boolean, List<AccessEntry>> byReach =
+                plan.put().stream().collect(Collectors.partitioningBy(entry -> opensAny(entry, own)));
+        List<AccessEntry> withheld = byReach.getOrDefault(true, List.of());
+        Set<String> settled = new TreeSet<>(plan.ledger());
+        withheld.forEach(entry -> settled.remove(entry.fingerprint()));
+
+        // An entry is in the ledger before it exists and until it is gone, so a crash never leaves one behind for good.
+        if (ledger.addAll(settled)) {
+            store(link, ledger);
+        }
+        Map<String, String> refused = new TreeMap<>();
+        inCalls(
+                plan.remove(),
+                part -> refused.putAll(metadata.change(new ControllerCalls.MirrorAccess(link.at(), List.of(), part))
+                        .refused()));
+        inCalls(
+                byReach.getOrDefault(false, List.of()),
+                part -> refused.putAll(metadata.change(new ControllerCalls.MirrorAccess(link.at(), part, List.of()))
+                        .refused()));
+        if (!ledger.equals(settled)) {
+            store(link, settled);
+        }
+        return problems(withheld, plan.conflicts(), refused);
+    }
+
+    /** Whether a grant on many topics would also open one of these. */
+    private static boolean opensAny(AccessEntry entry, List<String> topics) {
+        if (entry.kind() != AccessEntry.Kind.ACL) {
+            return false;
+        }
+        StandardAcl acl = AccessCodec.acl(entry);
+        String prefix = LocalAccess.prefix(acl);
+        return acl.resourceType() == ResourceType.TOPIC
+                && acl.permissionType() == AclPermissionType.ALLOW
+                && prefix != null
+                && topics.stream().anyMatch(topic -> topic.startsWith(prefix));
+    }
+
+    private static void inCalls(List<AccessEntry> entries, Consumer<List<AccessEntry>> call) {
+        for (int from = 0; from < entries.size(); from += ENTRIES_PER_CALL) {
+            call.accept(entries.subList(from, Math.min(entries.size(), from + ENTRIES_PER_CALL)));
+        }
+    }
+
+    private void store(Link link, Set<String> fingerprints) {
+        Map<String, String> attachment =
+                Map.of(LocalAccess.Ledger.KEY, Json.write(new LocalAccess.Ledger(List.copyOf(fingerprints))));
+        if (!Futures.await(broker.network()
+                        .call(
+                                Address.CONTROLLER,
+                                new Store.CommitLink(link.at(), link, attachment),
+                                LocalMetadata.CALL_TIMEOUT))
+                .applied()) {
+            throw new NoAnswer("link " + link.name() + " has moved on");
+        }
+        metadata.current();
+    }
+
+    private static List<Problem> problems(
+            List<AccessEntry> withheld, List<AccessEntry> conflicts, Map<String, String> refused) {
+        List<Problem> problems = new ArrayList<>();
+        if (!withheld.isEmpty()) {
+            problems.add(
+                    new Problem(
+                            "missing-grants",
+                            true,
+                            "These grants did not cross over, since they would also open the standby's own topics: "
+                                    + names(withheld) + ".",
+                            "Grant them on the standby yourself, narrow them on the writer, or exclude their principals from the link."));
+        }
+        if (!conflicts.isEmpty()) {
+            problems.add(new Problem(
+                    "access-differs",
+                    false,
+                    "The standby has its own, different value of " + names(conflicts) + ".",
+                    "Delete the standby's to take the writer's, or exclude the principal from the link."));
+        }
+        if (!refused.isEmpty()) {
+            problems.add(new Problem(
+                    "access-refused",
+                    true,
+                    "The standby's Kafka refused " + Names.some(refused.keySet()) + ": "
+                            + refused.values().iterator().next(),
+                    "Change them on the writer, upgrade the standby, or exclude their principals from the link."));
+        }
+        return problems;
+    }
+
+    private static String names(List<AccessEntry> entries) {
+        return Names.some(entries.stream().map(AccessEntry::toString).toList());
+    }
+}

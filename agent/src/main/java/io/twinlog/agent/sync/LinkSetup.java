@@ -1,0 +1,155 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.controller.AgentFeature;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.sync.Catalog;
+import io.twinlog.core.sync.LinkRules;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.ProducerIdRanges;
+import io.twinlog.core.sync.TopicSpec;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.server.quota.ControllerMutationQuota;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether this cluster can take its side of a link, and readies it. */
+final class LinkSetup {
+    private static final String PRODUCER_RANGE = "producer_id_range";
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+    private final SharedProducers producers;
+
+    LinkSetup(Broker broker, LocalMetadata metadata, SharedProducers producers) {
+        this.broker = broker;
+        this.metadata = metadata;
+        this.producers = producers;
+        broker.calls()
+                .serveOnDriver(
+                        Steps.InspectForLink.class, Access.NODE, (call, caller) -> inspect(call.spec(), call.writer()));
+        broker.calls().serveOnDriver(Steps.PrepareLink.class, Access.NODE, (call, caller) -> prepare(call));
+    }
+
+    private Steps.Inspection inspect(LinkSpec spec, Steps.@Nullable Inspection writer) {
+        // A controller without the agent could not answer the barrier, so it is named first.
+        checkEveryNode(metadata.seen().image());
+        LocalMetadata.Seen seen = metadata.current();
+        MetadataImage image = seen.image();
+        checkEveryNode(image);
+        Set<String> names = new HashSet<>(image.topics().topicsByName().keySet());
+        if (writer != null) {
+            writer.topics().forEach(topic -> names.add(topic.name()));
+        }
+        LinkRules.checkOverlap(spec, seen.view().links(), names);
+        Catalog catalog = metadata.catalog(image, spec::coversTopic);
+        LinkRules.checkSupported(catalog);
+        Map<String, String> details = new TreeMap<>();
+        for (Shadow shadow : Shadow.values()) {
+            int partitions = catalog.source(shadow)
+                    .map(TopicSpec::partitions)
+                    .orElseGet(() -> broker.server().config().getInt(LinkRules.partitionsSetting(shadow)));
+            details.put(shadow.sourceTopic(), Integer.toString(partitions));
+        }
+        long nextProducerId = ProducerIdRanges.nextWhenLinked(
+                broker.clusterId(), image.producerIds().nextProducerId());
+        details.put(PRODUCER_RANGE, Long.toString(ProducerIdRanges.rangeOf(nextProducerId)));
+        List<LocalCluster.Topic> topics = catalog.topics().stream()
+                .map(topic -> new LocalCluster.Topic(topic.name(), topic.id(), topic.partitions()))
+                .toList();
+        Steps.Inspection inspection =
+                new Steps.Inspection(broker.clusterId(), highestBand(image, spec), topics, details);
+        if (writer != null) {
+            checkAgainst(writer, inspection, seen.view().link(spec.name()));
+        }
+        return inspection;
+    }
+
+    private static void checkEveryNode(MetadataImage image) {
+        AgentFeature.checkEveryNode(
+                image.cluster().brokers().values(),
+                image.cluster().controllers().values());
+    }
+
+    /** @param altered the link as it is, if this is a change of it: its present topics are not in question */
+    private static void checkAgainst(Steps.Inspection writer, Steps.Inspection standby, @Nullable Link altered) {
+        if (writer.clusterId().equals(standby.clusterId())) {
+            throw new Refusal("Both addresses lead to cluster " + writer.clusterId()
+                    + "; give the address of another cluster as the standby.");
+        }
+        if (Objects.equals(
+                writer.details().get(PRODUCER_RANGE), standby.details().get(PRODUCER_RANGE))) {
+            throw new Refusal(
+                    "The two cluster IDs give the same range of producer IDs; format the standby with another cluster ID.");
+        }
+        for (Shadow shadow : Shadow.values()) {
+            LinkRules.checkCoordinators(
+                    shadow,
+                    Integer.parseInt(writer.details().get(shadow.sourceTopic())),
+                    Integer.parseInt(standby.details().get(shadow.sourceTopic())));
+        }
+        LinkRules.checkConflicts(
+                writer.topics(),
+                standby.topics().stream()
+                        .filter(topic -> altered == null || !altered.spec().coversTopic(topic.name()))
+                        .toList());
+    }
+
+    private static int highestBand(MetadataImage image, LinkSpec spec) {
+        return image.topics().topicsByName().values().stream()
+                .filter(topic ->
+                        spec.coversTopic(topic.name()) || topic.name().equals(Shadow.TRANSACTIONS.sourceTopic()))
+                .flatMap(topic -> topic.partitions().values().stream())
+                .mapToInt(partition -> EpochBands.bandOf(partition.leaderEpoch))
+                .max()
+                .orElse(0);
+    }
+
+    /** The feature level is set later, in the same batch as the link, so that a refused link leaves plain Kafka. */
+    private Done prepare(Steps.PrepareLink call) {
+        List<String> sharing = producers.moveToOwnRange();
+        boolean paired = broker.links().stream()
+                .anyMatch(link -> link.spec().peerClusterId().equals(call.peer().clusterId()));
+        if (!call.writer() && !paired && !sharing.isEmpty()) {
+            throw new Refusal("These producers on the standby use producer IDs that the writer may have issued too: "
+                    + Names.some(sharing) + "; restart them, which now gives them new IDs, and repeat the command.");
+        }
+        createCoordinatorLogs();
+        return Done.DONE;
+    }
+
+    private void createCoordinatorLogs() {
+        for (Shadow shadow : Shadow.values()) {
+            String topic = shadow.sourceTopic();
+            MetadataImage image = metadata.seen().image();
+            if (image.topics().getTopic(topic) != null) {
+                continue;
+            }
+            String setting = shadow == Shadow.OFFSETS
+                    ? "offsets.topic.replication.factor"
+                    : "transaction.state.log.replication.factor";
+            short replicas = broker.server().config().getShort(setting);
+            if (replicas > image.cluster().brokers().size()) {
+                throw new Refusal("Cluster " + broker.clusterId() + " has too few brokers to create " + topic + " with "
+                        + setting + "=" + replicas + "; add brokers, or lower the setting.");
+            }
+            broker.server()
+                    .autoTopicCreationManager()
+                    .createTopics(Set.of(topic), ControllerMutationQuota.UNBOUNDED_CONTROLLER_MUTATION_QUOTA);
+            metadata.await("create " + topic, later -> later.topics().getTopic(topic) != null);
+        }
+    }
+}

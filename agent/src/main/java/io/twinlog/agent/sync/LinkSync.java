@@ -1,0 +1,166 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.Catalog;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.TopicPlan;
+import io.twinlog.core.sync.TopicSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one link's topics and permissions on the standby like the writer's. Its methods block, and run one at a time. */
+final class LinkSync {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Kafka may refuse a change for a reason that passes unseen, such as a policy's. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final Set<String> KNOWN_SETTINGS = Set.copyOf(LogConfig.configNames());
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+    private final AccessSync accessSync;
+    private final ReentrantLock running = new ReentrantLock();
+    private final SyncRecord topics = new SyncRecord("topics");
+    private final SyncRecord permissions = new SyncRecord("permissions");
+
+    private WriterCatalog.@Nullable Offer offer;
+    private @Nullable String digest;
+    private @Nullable Inputs settled;
+    private long settledNanos;
+
+    private record Inputs(@Nullable String digest, long revision) {}
+
+    /** @param refused the standby's reason for each topic that it could not make like the writer's */
+    record Outcome(TopicPlan plan, Map<String, String> refused) {}
+
+    LinkSync(Broker broker, LocalMetadata metadata, AccessSync accessSync) {
+        this.broker = broker;
+        this.metadata = metadata;
+        this.accessSync = accessSync;
+    }
+
+    /** One round, unless one is under way. It costs one small call when neither cluster has changed. */
+    void poll(Link link) {
+        if (!running.tryLock()) {
+            return;
+        }
+        try {
+            WriterCatalog.Offer writer = fetch(link, false);
+            Inputs inputs = new Inputs(digest, metadata.seen().revision());
+            if (inputs.equals(settled) && System.nanoTime() - settledNanos < RETRY_NANOS) {
+                topics.unchanged();
+                permissions.unchanged();
+                return;
+            }
+            boolean done = topics.attempt(() -> problems(applyTopics(link, writer)))
+                    & permissions.attempt(() -> accessSync.apply(link, writer.access()));
+            settled = done ? inputs : null;
+            settledNanos = System.nanoTime();
+        } catch (NoAnswer | Refusal e) {
+            topics.failed(e);
+            permissions.failed(e);
+        } finally {
+            running.unlock();
+        }
+    }
+
+    /** Runs a task with all that both clusters have committed, and no round beside it. */
+    <T> T withCurrent(Link link, Function<WriterCatalog.Offer, T> task) throws InterruptedException {
+        if (!running.tryLock(POLL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+            throw new NoAnswer("topics are still being synced");
+        }
+        try {
+            metadata.current();
+            return task.apply(fetch(link, true));
+        } finally {
+            running.unlock();
+        }
+    }
+
+    private WriterCatalog.Offer fetch(Link link, boolean current) {
+        var call = new WriterCatalog.ReadCatalog(link.name(), link.spec().id(), link.generation(), current, digest);
+        WriterCatalog.Answer answer =
+                Futures.await(broker.network().call(Address.peer(link.spec()), call, POLL_TIMEOUT));
+        offer = answer.offer() != null ? answer.offer() : offer;
+        digest = answer.digest();
+        return Objects.requireNonNull(offer);
+    }
+
+    TopicPlan plan(Link link, WriterCatalog.Offer writer) {
+        MetadataImage image = metadata.seen().image();
+        Catalog standby = metadata.catalog(
+                image,
+                topic -> link.spec().coversTopic(topic) && writer.covered().matches(topic));
+        return TopicPlan.between(
+                link.spec(), writer.catalog(), standby, LocalMetadata.shadows(image, link.spec()), KNOWN_SETTINGS);
+    }
+
+    /** Creates, grows and reconfigures until nothing is left but what the controller refuses. */
+    Outcome applyTopics(Link link, WriterCatalog.Offer writer) {
+        Map<String, String> refused = new TreeMap<>();
+        while (true) {
+            TopicPlan plan = plan(link, writer);
+            List<TopicSpec> changes = plan.changes().stream()
+                    .filter(topic -> !refused.containsKey(topic.name()))
+                    .toList();
+            if (changes.isEmpty()) {
+                return new Outcome(plan, refused);
+            }
+            long revision = metadata.seen().revision();
+            Map<String, String> declined = metadata.change(new ControllerCalls.MirrorTopics(link.at(), changes))
+                    .refused();
+            if (declined.isEmpty() && metadata.seen().revision() == revision) {
+                throw new NoAnswer(
+                        "the controller did not change " + changes.get(0).name());
+            }
+            refused.putAll(declined);
+        }
+    }
+
+    List<Problem> applyAccess(Link link, WriterCatalog.Offer writer) {
+        return accessSync.apply(link, writer.access());
+    }
+
+    private static List<Problem> problems(Outcome outcome) {
+        List<Problem> problems = new ArrayList<>(outcome.plan().problems());
+        if (!outcome.refused().isEmpty()) {
+            problems.add(new Problem(
+                    "topic-refused",
+                    true,
+                    refusal(outcome) + ".",
+                    "Remove the cause on the standby, or exclude the topics from the link."));
+        }
+        return problems;
+    }
+
+    static String refusal(Outcome outcome) {
+        return "The standby cannot make its copy of "
+                + Names.some(outcome.refused().keySet()) + " ("
+                + outcome.refused().values().iterator().next() + ")";
+    }
+
+    void report(Health.Report report) {
+        topics.report(report);
+        permissions.report(report);
+    }
+}

@@ -1,0 +1,121 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.controller.AccessCodec;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.AccessScope;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.jspecify.annotations.Nullable;
+
+/** The ACLs, quotas and SCRAM credentials of this cluster that concern a link. */
+final class LocalAccess {
+    private final Set<String> superUsers;
+
+    /** The attachment that lists what has crossed over. It holds fingerprints of names, and no value. */
+    record Ledger(List<String> fingerprints) {
+        static final String KEY = "access";
+    }
+
+    /** Sorted, so that equal listings have equal digests. */
+    record Listing(List<AccessEntry> entries, Ledger ledger, List<String> superUsers) {}
+
+    LocalAccess(Broker broker) {
+        String names = String.valueOf(broker.server().config().originals().getOrDefault("super.users", ""));
+        superUsers = Arrays.stream(names.split(";")).map(String::trim).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** What came through a link in the other direction is marked, or an entry revoked there would come back. */
+    Listing offer(LinkView view, Link link) {
+        Set<String> imported = new HashSet<>();
+        view.links().stream()
+                .filter(other -> !other.phase().writerSide())
+                .forEach(other -> imported.addAll(ledger(view, other).fingerprints()));
+        List<AccessEntry> entries = entries(view.image(), scope(link, List.of())).stream()
+                .map(entry -> imported.contains(entry.fingerprint()) ? entry.asImported() : entry)
+                .sorted(Comparator.comparing(AccessEntry::toString))
+                .toList();
+        return new Listing(entries, ledger(view, link), List.copyOf(superUsers));
+    }
+
+    AccessScope scope(Link link, List<String> peerSuperUsers) {
+        Set<String> both = new HashSet<>(superUsers);
+        both.addAll(peerSuperUsers);
+        return new AccessScope(link.spec(), both);
+    }
+
+    static Ledger ledger(LinkView view, Link link) {
+        return view.attachment(link.name(), Ledger.KEY, Ledger.class).orElse(new Ledger(List.of()));
+    }
+
+    static List<AccessEntry> entries(MetadataImage image, AccessScope scope) {
+        List<AccessEntry> entries = new ArrayList<>();
+        image.acls().acls().values().forEach(acl -> entries.add(AccessCodec.of(acl)));
+        image.clientQuotas()
+                .entities()
+                .forEach((entity, quotas) ->
+                        quotas.quotas().forEach((quota, value) -> entries.add(AccessCodec.of(entity, quota, value))));
+        image.scram()
+                .mechanisms()
+                .forEach((mechanism, users) ->
+                        users.forEach((user, credential) -> entries.add(AccessCodec.of(user, mechanism, credential))));
+        return entries.stream().filter(entry -> covers(scope, entry)).toList();
+    }
+
+    static boolean covers(AccessScope scope, AccessEntry entry) {
+        return switch (entry.kind()) {
+            case ACL -> covers(scope, AccessCodec.acl(entry));
+            case SCRAM -> scope.coversUser(entry.key().get(0));
+            case QUOTA -> {
+                Map<String, String> entity = AccessCodec.entity(entry).entries();
+                String user = entity.get(ClientQuotaEntity.USER);
+                yield !entity.containsKey(ClientQuotaEntity.IP) && scope.coversUser(user == null ? "*" : user);
+            }
+        };
+    }
+
+    /** Rights over the cluster itself stay where they were granted. */
+    private static boolean covers(AccessScope scope, StandardAcl acl) {
+        LinkSpec link = scope.link();
+        String prefix = prefix(acl);
+        return scope.coversPrincipal(acl.principal())
+                && switch (acl.resourceType()) {
+                    case TOPIC ->
+                        prefix == null
+                                ? link.coversTopic(acl.resourceName())
+                                : !Internal.isTwinlogs(prefix) && AccessScope.reaches(link.topics(), prefix);
+                    case GROUP ->
+                        prefix == null
+                                ? link.coversGroup(acl.resourceName())
+                                : AccessScope.reaches(link.groups(), prefix);
+                    case TRANSACTIONAL_ID -> true;
+                    case CLUSTER -> acl.operation() == AclOperation.IDEMPOTENT_WRITE;
+                    default -> false;
+                };
+    }
+
+    /** What each name that the ACL applies to starts with; null if it applies to one name. */
+    static @Nullable String prefix(StandardAcl acl) {
+        if (acl.patternType() == PatternType.PREFIXED) {
+            return acl.resourceName();
+        }
+        return acl.resourceName().equals(ResourcePattern.WILDCARD_RESOURCE) ? "" : null;
+    }
+}

@@ -1,0 +1,158 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.sync.Catalog;
+import io.twinlog.core.sync.TopicSpec;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
+
+/** This broker's metadata as topic sync sees it, and the way to change it and see the change. */
+final class LocalMetadata {
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+    private final Broker broker;
+    private volatile Seen seen;
+
+    /** @param revision changes with anything that is synced, but not with a link's attachments, which change all the time */
+    record Seen(LinkView view, long revision) {
+        MetadataImage image() {
+            return view.image();
+        }
+    }
+
+    LocalMetadata(Broker broker) {
+        this.broker = broker;
+        seen = new Seen(broker.view(), 0);
+    }
+
+    synchronized void applied(LinkView view, MetadataDelta delta) {
+        boolean changed = delta.topicsDelta() != null
+                || delta.clusterDelta() != null
+                || delta.aclsDelta() != null
+                || delta.clientQuotasDelta() != null
+                || delta.scramDelta() != null
+                || !view.links().equals(seen.view().links())
+                || (delta.configsDelta() != null
+                        && !Set.of(LinkView.STATE)
+                                .containsAll(delta.configsDelta().changes().keySet()));
+        seen = new Seen(view, seen.revision() + (changed ? 1 : 0));
+        notifyAll();
+    }
+
+    Seen seen() {
+        return seen;
+    }
+
+    /** Blocks until this broker has all that its controller had committed. */
+    Seen current() {
+        reach(Futures.await(broker.network().call(Address.CONTROLLER, new Store.ReadLinks(), CALL_TIMEOUT))
+                .offset());
+        return seen;
+    }
+
+    /** Blocks until the controller has made a change and this broker has applied it. */
+    ControllerCalls.Applied change(Call<ControllerCalls.Applied> call) {
+        ControllerCalls.Applied applied = Futures.await(broker.network().call(Address.CONTROLLER, call, CALL_TIMEOUT));
+        reach(applied.offset());
+        return applied;
+    }
+
+    void reach(long offset) {
+        await("apply its metadata", image -> image.offset() >= offset);
+    }
+
+    synchronized void await(String what, Predicate<MetadataImage> condition) {
+        long deadline = System.nanoTime() + CALL_TIMEOUT.toNanos();
+        try {
+            while (!condition.test(seen.image()) && deadline - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        if (!condition.test(seen.image())) {
+            throw new NoAnswer("broker " + broker.brokerId() + " did not " + what + " in time");
+        }
+    }
+
+    /** Blocks until each live broker has answered. */
+    <R> List<R> askEveryBroker(Call<R> call) {
+        return Futures.await(Futures.all(broker.liveBrokers().stream()
+                .map(id -> broker.network().call(new Address.Broker(id), call, CALL_TIMEOUT))
+                .toList()));
+    }
+
+    Catalog catalog(MetadataImage image, Predicate<String> covered) {
+        List<TopicSpec> topics = image.topics().topicsByName().values().stream()
+                .filter(topic -> covered.test(topic.name()))
+                .map(topic -> describe(image, topic))
+                .sorted(Comparator.comparing(TopicSpec::name))
+                .toList();
+        List<TopicSpec> logs = Arrays.stream(Shadow.values())
+                .flatMap(shadow -> describe(image, shadow.sourceTopic()).stream())
+                .toList();
+        return new Catalog(
+                topics, logs, defaults(image), image.cluster().brokers().size());
+    }
+
+    static Map<String, TopicSpec> shadows(MetadataImage image, LinkSpec link) {
+        return Arrays.stream(Shadow.values())
+                .flatMap(shadow -> describe(image, shadow.topic(link)).stream())
+                .collect(Collectors.toMap(TopicSpec::name, topic -> topic));
+    }
+
+    private static Optional<TopicSpec> describe(MetadataImage image, String name) {
+        return Optional.ofNullable(image.topics().getTopic(name)).map(topic -> describe(image, topic));
+    }
+
+    private static TopicSpec describe(MetadataImage image, TopicImage topic) {
+        // A partition that is being moved has both its old and its new replicas.
+        int replicas = topic.partitions().values().stream()
+                .mapToInt(partition -> partition.replicas.length - partition.removingReplicas.length)
+                .min()
+                .orElse(1);
+        return new TopicSpec(
+                topic.name(),
+                LinkView.id(topic.id()),
+                topic.partitions().size(),
+                replicas,
+                image.configs().configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name())));
+    }
+
+    private Map<String, String> defaults(MetadataImage image) {
+        Map<String, String> cluster =
+                image.configs().configMapForResource(new ConfigResource(ConfigResource.Type.BROKER, ""));
+        Map<String, String> defaults = new TreeMap<>();
+        KafkaRaftServer.configSchema()
+                .resolveEffectiveTopicConfigs(broker.server().config().originals(), cluster, Map.of(), Map.of())
+                .forEach((key, entry) -> {
+                    if (entry.value() != null && !entry.isSensitive()) {
+                        defaults.put(key, entry.value());
+                    }
+                });
+        return defaults;
+    }
+}

@@ -1,0 +1,182 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.sync.TopicPlan;
+import io.twinlog.core.sync.TopicSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** At a rejoin, quarantines and removes the topics and partitions that the new writer never got. */
+final class Orphans {
+    private static final long SAVE_WAIT_MS = 3_000;
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+    private final Loop saver;
+    private final Map<Saving, CompletableFuture<List<Suffix>>> saves = new ConcurrentHashMap<>();
+
+    /** To each broker: saves the whole of each of these partitions that it leads. A long save goes on between calls. */
+    record QuarantinePartitions(LinkVersion link, Set<PartitionId> partitions, boolean dryRun)
+            implements Call<Steps.Reconciled> {}
+
+    private record Saving(LinkVersion link, PartitionId partition, int leaderEpoch) {}
+
+    Orphans(Broker broker, LocalMetadata metadata) {
+        this.broker = broker;
+        this.metadata = metadata;
+        saver = broker.threads().loop("orphans");
+        broker.calls().serve(QuarantinePartitions.class, Access.NODE, (call, caller) -> quarantine(call));
+    }
+
+    /**
+     * Kafka cannot take partitions from a topic, so a topic with too many is dropped whole, to be copied again. Its
+     * other partitions must first have given their suffixes to quarantine.
+     */
+    List<Suffix> remove(Link link, TopicPlan plan, boolean dryRun) {
+        List<TopicSpec> dropped = Stream.concat(plan.orphans().stream(), plan.oversized().stream())
+                .toList();
+        if (dropped.isEmpty()) {
+            return List.of();
+        }
+        Set<PartitionId> kept = partitions(plan.oversized());
+        Set<PartitionId> extra = new HashSet<>();
+        for (TopicSpec topic : dropped) {
+            TopicImage copy = metadata.seen().image().topics().getTopic(LinkView.kafkaId(topic.id()));
+            copy.partitions().keySet().forEach(index -> extra.add(new PartitionId(topic.id(), index)));
+        }
+        extra.removeAll(kept);
+        List<Suffix> suffixes = new ArrayList<>(everywhere(new QuarantinePartitions(link.at(), extra, dryRun), extra));
+        if (dryRun) {
+            return suffixes;
+        }
+        if (!kept.isEmpty()) {
+            Set<String> names = plan.oversized().stream().map(TopicSpec::name).collect(Collectors.toSet());
+            everywhere(new Steps.ReconcilePartitions(link.at(), false), kept).stream()
+                    .filter(suffix -> names.contains(suffix.topic()))
+                    .forEach(suffixes::add);
+        }
+        Map<String, List<Suffix>> byTopic = suffixes.stream().collect(Collectors.groupingBy(Suffix::topic));
+        for (TopicSpec topic : dropped) {
+            String what = plan.oversized().contains(topic)
+                    ? "some partitions of " + topic.name() + ", so the rest are copied again"
+                    : topic.name();
+            record(
+                    link,
+                    "truncation",
+                    topic,
+                    "The writer does not have " + what + "; what only this cluster had is in quarantine.",
+                    byTopic.getOrDefault(topic.name(), List.of()));
+        }
+        metadata.change(new ControllerCalls.DropTopics(
+                link.at(), dropped.stream().map(TopicSpec::id).toList()));
+        if (dropped.stream()
+                .anyMatch(topic -> metadata.seen().image().topics().getTopic(LinkView.kafkaId(topic.id())) != null)) {
+            throw new NoAnswer("topics that the writer never got are still being removed");
+        }
+        return suffixes;
+    }
+
+    private List<Suffix> everywhere(Call<Steps.Reconciled> call, Set<PartitionId> needed) {
+        Set<PartitionId> pending = new HashSet<>(needed);
+        List<Suffix> suffixes = new ArrayList<>();
+        for (Steps.Reconciled answer : metadata.askEveryBroker(call)) {
+            pending.removeAll(answer.done());
+            suffixes.addAll(answer.suffixes());
+        }
+        if (!pending.isEmpty()) {
+            throw new NoAnswer(pending.size() + " partitions that the writer never got are not yet in quarantine");
+        }
+        return suffixes;
+    }
+
+    void record(Link link, String kind, TopicSpec topic, String summary, List<Suffix> ranges) {
+        String id = kind + "/" + link.spec().id() + "/" + link.generation() + "/" + topic.id();
+        Futures.await(broker.service(History.class)
+                .record(new Event(
+                        id, System.currentTimeMillis(), link.name(), link.generation(), kind, summary, ranges, null)));
+    }
+
+    private Steps.Reconciled quarantine(QuarantinePartitions call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        saves.entrySet()
+                .removeIf(save -> !save.getKey().link().equals(call.link())
+                        || save.getValue().isCompletedExceptionally());
+        Map<PartitionId, CompletableFuture<List<Suffix>>> led = new HashMap<>();
+        for (PartitionId id : call.partitions()) {
+            leader(link, id)
+                    .ifPresent(partition -> led.put(
+                            id,
+                            call.dryRun()
+                                    ? CompletableFuture.completedFuture(contents(partition))
+                                    : saves.computeIfAbsent(
+                                            new Saving(call.link(), id, partition.getLeaderEpoch()),
+                                            key -> CompletableFuture.supplyAsync(() -> save(link, partition), saver))));
+        }
+        Futures.await(Futures.all(List.copyOf(led.values()))
+                .completeOnTimeout(List.of(), SAVE_WAIT_MS, TimeUnit.MILLISECONDS));
+        led.values().removeIf(save -> !save.isDone());
+        return new Steps.Reconciled(
+                led.keySet(),
+                led.values().stream()
+                        .flatMap(save -> Futures.await(save).stream())
+                        .toList());
+    }
+
+    private Optional<Partition> leader(Link link, PartitionId id) {
+        return Optional.ofNullable(metadata.seen().image().topics().getTopic(LinkView.kafkaId(id.topic())))
+                .filter(topic -> link.spec().coversTopic(topic.name()))
+                .flatMap(topic -> scala.jdk.javaapi.OptionConverters.toJava(
+                        broker.server().replicaManager().onlinePartition(new TopicPartition(topic.name(), id.index()))))
+                .filter(Partition::isLeader);
+    }
+
+    private static List<Suffix> contents(Partition partition) {
+        UnifiedLog log = partition.localLogOrException();
+        Suffix all = new Suffix(partition.topic(), partition.partitionId(), log.logStartOffset(), log.logEndOffset());
+        return all.suffixStart() < all.suffixEnd() ? List.of(all) : List.of();
+    }
+
+    private List<Suffix> save(Link link, Partition partition) {
+        return contents(partition).stream()
+                .map(all -> broker.service(Quarantine.class)
+                        .save(link, partition.localLogOrException(), all.suffixStart(), all.suffixEnd()))
+                .toList();
+    }
+
+    static Set<PartitionId> partitions(List<TopicSpec> topics) {
+        return topics.stream()
+                .flatMap(topic ->
+                        IntStream.range(0, topic.partitions()).mapToObj(index -> new PartitionId(topic.id(), index)))
+                .collect(Collectors.toSet());
+    }
+}

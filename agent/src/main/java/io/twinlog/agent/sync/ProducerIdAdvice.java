@@ -1,0 +1,51 @@
+package io.twinlog.agent.sync;
+
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import kafka.coordinator.transaction.TransactionCoordinator;
+import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.transaction.ProducerIdManager;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
+import org.apache.kafka.server.common.ProducerIdsBlock;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+import scala.Tuple2;
+import scala.util.Either;
+
+/** The advice that joins a broker to {@link ProducerIdHooks}. */
+@SuppressWarnings("UnusedVariable")
+final class ProducerIdAdvice {
+    private ProducerIdAdvice() {}
+
+    static final class Issue {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This ProducerIdManager manager,
+                @Advice.FieldValue("currentProducerIdBlock") AtomicReference<ProducerIdsBlock> block,
+                @Advice.Return(readOnly = false) long id)
+                throws Exception {
+            id = ProducerIdHooks.issue(manager, Objects.requireNonNull(block.get()), id);
+        }
+    }
+
+    static final class Restart {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static @Nullable Either<Errors, Tuple2<Object, TxnTransitMetadata>> enter(
+                @Advice.This TransactionCoordinator coordinator,
+                @Advice.Argument(1) int timeoutMs,
+                @Advice.Argument(2) int coordinatorEpoch,
+                @Advice.Argument(3) TransactionMetadata transaction,
+                @Advice.Argument(4) Option<?> runningProducer) {
+            return ProducerIdHooks.rotate(coordinator, timeoutMs, coordinatorEpoch, transaction, runningProducer);
+        }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Enter @Nullable Either<Errors, Tuple2<Object, TxnTransitMetadata>> rotated,
+                @Advice.Return(readOnly = false) Either<Errors, Tuple2<Object, TxnTransitMetadata>> result) {
+            result = rotated != null ? rotated : result;
+        }
+    }
+}

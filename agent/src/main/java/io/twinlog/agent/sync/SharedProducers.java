@@ -1,0 +1,105 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.sync.ProducerIdRanges;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.network.Request;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Finds the running producers whose IDs date from before the cluster had a range of its own. A log remembers a
+ * producer for a day after it has gone, so they are told by their open connections instead.
+ */
+final class SharedProducers {
+    private static final Duration SWEEP_PAUSE = Duration.ofSeconds(30);
+    private static final int PRODUCER_ID_OFFSET = 43;
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+
+    /** By connection: the producer that writes on it, if its ID is a shared one. */
+    private final Map<String, Optional<String>> connections = new ConcurrentHashMap<>();
+
+    /** To each broker: answers once it has applied this offset, and so issues no more shared IDs. */
+    record ListSharedProducers(long metadataOffset) implements Call<Producers> {}
+
+    record Producers(List<String> names) {}
+
+    SharedProducers(Broker broker, LocalMetadata metadata) {
+        this.broker = broker;
+        this.metadata = metadata;
+        broker.requests().before(ApiKeys.PRODUCE, this::note);
+        broker.calls().serve(ListSharedProducers.class, Access.NODE, (call, caller) -> list(call));
+        broker.threads().repeat("producers", SWEEP_PAUSE, this::forgetClosed);
+    }
+
+    /** Blocks until every live broker issues IDs from the cluster's own range, and names the producers with older ones. */
+    List<String> moveToOwnRange() {
+        long offset = metadata.change(new ControllerCalls.ClaimProducerIds()).offset();
+        return metadata.askEveryBroker(new ListSharedProducers(offset)).stream()
+                .flatMap(answer -> answer.names().stream())
+                .distinct()
+                .toList();
+    }
+
+    private Producers list(ListSharedProducers call) {
+        metadata.reach(call.metadataOffset());
+        forgetClosed();
+        return new Producers(connections.values().stream()
+                .flatMap(Optional::stream)
+                .distinct()
+                .toList());
+    }
+
+    private boolean note(Request request) {
+        String connection = request.context().connectionId();
+        if (!connections.containsKey(connection)) {
+            long id = producerId((ProduceRequest) request.body());
+            connections.put(
+                    connection,
+                    ProducerIdRanges.isShared(id)
+                            ? Optional.of("'" + request.header().clientId() + "' at "
+                                    + request.context().clientAddress().getHostAddress() + " (ID " + id + ")")
+                            : Optional.empty());
+        }
+        return false;
+    }
+
+    private static long producerId(ProduceRequest request) {
+        for (var topic : request.data().topicData()) {
+            for (var partition : topic.partitionData()) {
+                if (partition.records() instanceof MemoryRecords records
+                        && records.sizeInBytes() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD) {
+                    // Read in place: a malformed batch is for Kafka to refuse.
+                    return records.buffer().getLong(records.buffer().position() + PRODUCER_ID_OFFSET);
+                }
+            }
+        }
+        return RecordBatch.NO_PRODUCER_ID;
+    }
+
+    private void forgetClosed() {
+        if (connections.isEmpty()) {
+            return;
+        }
+        List<kafka.network.Processor> processors = broker.server().socketServer().dataPlaneAcceptors().values().stream()
+                .flatMap(acceptor -> CollectionConverters.asJava(acceptor.processors()).stream())
+                .toList();
+        connections
+                .keySet()
+                .removeIf(id -> processors.stream()
+                        .noneMatch(processor -> processor.channel(id).isDefined()));
+    }
+}

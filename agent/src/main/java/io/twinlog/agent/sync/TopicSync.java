@@ -1,0 +1,127 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.TopicPlan;
+import io.twinlog.core.sync.TopicSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.image.MetadataDelta;
+
+/** Makes the standby's topics, their settings and their permissions follow the writer's. The driver does the work. */
+public final class TopicSync implements Component {
+    private static final Duration POLL_PAUSE = Duration.ofMillis(250);
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+    private final AccessSync accessSync;
+    private final Orphans orphans;
+    private final Map<UUID, LinkSync> syncs = new ConcurrentHashMap<>();
+
+    public TopicSync(Broker broker) {
+        this.broker = broker;
+        metadata = new LocalMetadata(broker);
+        LocalAccess access = new LocalAccess(broker);
+        accessSync = new AccessSync(broker, metadata, access);
+        orphans = new Orphans(broker, metadata);
+        new WriterCatalog(broker, metadata, access);
+        new LinkSetup(broker, metadata, new SharedProducers(broker, metadata));
+        broker.calls().serveOnDriver(Steps.ReconcileTopics.class, Access.NODE, (call, caller) -> reconcile(call));
+        broker.calls().serveOnDriver(Operator.AcceptDeletion.class, Access.OPERATE, this::acceptDeletion);
+        broker.health().register((link, report) -> {
+            if (broker.isDriver() && link.phase().mirrors()) {
+                syncOf(link).report(report);
+            }
+        });
+    }
+
+    @Override
+    public void start() {
+        broker.threads().repeat("topics", POLL_PAUSE, this::poll);
+    }
+
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        metadata.applied(view, delta);
+    }
+
+    /** A pause stops only the records: a topic or a revoked grant costs nothing to copy. */
+    private void poll() {
+        List<Link> links = metadata.seen().view().links().stream()
+                .filter(link -> broker.isDriver() && link.phase().mirrors())
+                .toList();
+        syncs.keySet().retainAll(links.stream().map(link -> link.spec().id()).toList());
+        links.forEach(
+                link -> broker.threads().workers().execute(() -> syncOf(link).poll(link)));
+    }
+
+    private LinkSync syncOf(Link link) {
+        return syncs.computeIfAbsent(link.spec().id(), id -> new LinkSync(broker, metadata, accessSync));
+    }
+
+    private Steps.Reconciled reconcile(Steps.ReconcileTopics call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        LinkSync sync = syncOf(link);
+        return sync.withCurrent(link, writer -> {
+            TopicPlan plan = sync.plan(link, writer);
+            if (link.phase() == Phase.FOLLOWING && !plan.orphans().isEmpty()) {
+                throw new Refusal(
+                        "The standby still has "
+                                + Names.some(plan.orphans().stream()
+                                        .map(TopicSpec::name)
+                                        .toList())
+                                + ", which the writer deleted; run 'twinlog link accept-deletion --topic NAME' on the standby first.");
+            }
+            List<Suffix> suffixes = orphans.remove(link, plan, call.dryRun());
+            if (!call.dryRun()) {
+                LinkSync.Outcome outcome = sync.applyTopics(link, writer);
+                if (!outcome.refused().isEmpty()) {
+                    throw new Refusal(LinkSync.refusal(outcome)
+                            + "; remove the cause there, or exclude the topics from the link.");
+                }
+                sync.applyAccess(link, writer);
+            }
+            return new Steps.Reconciled(Orphans.partitions(writer.catalog().topics()), suffixes);
+        });
+    }
+
+    private Done acceptDeletion(Operator.AcceptDeletion call, Caller caller) throws InterruptedException {
+        Link link = broker.view().chosen(call.link());
+        if (!link.phase().mirrors()) {
+            throw new Refusal(
+                    "This cluster is not the standby of link " + link.name() + "; give the standby's address.");
+        }
+        LinkSync sync = syncOf(link);
+        return sync.withCurrent(link, writer -> {
+            TopicSpec copy = sync.plan(link, writer).orphans().stream()
+                    .filter(topic -> topic.name().equals(call.topic()))
+                    .findFirst()
+                    .orElseThrow(() -> new Refusal("The standby keeps no copy of a deleted topic named " + call.topic()
+                            + "; 'twinlog status' names those that it does."));
+            orphans.record(
+                    link,
+                    "deletion",
+                    copy,
+                    caller.principal() + " accepted the writer's deletion of " + copy.name() + ".",
+                    List.of());
+            metadata.change(new ControllerCalls.DropTopics(link.at(), List.of(copy.id())));
+            sync.applyTopics(link, writer);
+            return Done.DONE;
+        });
+    }
+}

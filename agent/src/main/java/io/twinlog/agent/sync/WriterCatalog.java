@@ -1,0 +1,79 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.Catalog;
+import io.twinlog.core.sync.Digest;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The writer's side of topic sync: says what the link covers, and sends it only when it has changed. */
+final class WriterCatalog {
+    private final LocalMetadata metadata;
+    private final LocalAccess access;
+    private final Map<UUID, Built> built = new ConcurrentHashMap<>();
+
+    /**
+     * To the writer's driver.
+     *
+     * @param generation the standby's; an earlier writer's topics are of no use
+     * @param current whether the answer must hold all that is committed, as it must before a topic counts as absent
+     * @param known the digest of the offer that the standby has
+     */
+    record ReadCatalog(
+            String link,
+            UUID id,
+            int generation,
+            boolean current,
+            @Nullable String known) implements Call<Answer> {}
+
+    /** @param offer null if the standby has it */
+    record Answer(String digest, @Nullable Offer offer) {}
+
+    /** @param covered the writer's patterns, which differ from the standby's while a link is being altered */
+    record Offer(NameFilter covered, Catalog catalog, LocalAccess.Listing access) {}
+
+    private record Built(long revision, Answer answer) {}
+
+    WriterCatalog(Broker broker, LocalMetadata metadata, LocalAccess access) {
+        this.metadata = metadata;
+        this.access = access;
+        broker.calls().serveOnDriver(ReadCatalog.class, Access.NODE, (call, caller) -> read(call));
+    }
+
+    private Answer read(ReadCatalog call) {
+        LocalMetadata.Seen seen = call.current() ? metadata.current() : metadata.seen();
+        Link link = seen.view().link(call.link());
+        if (link == null || !link.spec().id().equals(call.id())) {
+            throw new NoAnswer("the other cluster does not have link " + call.link());
+        }
+        if (!link.phase().writerSide() || link.phase() == Phase.DEPOSED || link.generation() < call.generation()) {
+            throw new NoAnswer("the other cluster is not the writer of generation " + call.generation());
+        }
+        built.keySet()
+                .retainAll(seen.view().links().stream()
+                        .map(each -> each.spec().id())
+                        .toList());
+        Answer answer = built.compute(
+                        call.id(),
+                        (id, last) -> last != null && last.revision() >= seen.revision() ? last : build(seen, link))
+                .answer();
+        return answer.digest().equals(call.known()) ? new Answer(answer.digest(), null) : answer;
+    }
+
+    private Built build(LocalMetadata.Seen seen, Link link) {
+        Offer offer = new Offer(
+                link.spec().topics(),
+                metadata.catalog(seen.image(), link.spec()::coversTopic),
+                access.offer(seen.view(), link));
+        return new Built(seen.revision(), new Answer(Digest.of(Json.write(offer)), offer));
+    }
+}

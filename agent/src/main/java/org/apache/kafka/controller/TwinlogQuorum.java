@@ -1,0 +1,157 @@
+package org.apache.kafka.controller;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.image.writer.ImageWriterOptions;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.metadata.ControllerRegistration;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+
+/**
+ * The package-private parts of Kafka's controller that Twinlog uses, which is why it lives in Kafka's package. It
+ * decides nothing. All but {@link #write} must be called on the controller's thread, and see uncommitted records too.
+ */
+public final class TwinlogQuorum {
+    private final QuorumController controller;
+    private final FeatureControlManager features;
+    private final ProducerIdControlManager producerIds;
+
+    public TwinlogQuorum(QuorumController controller) {
+        this.controller = controller;
+        this.features = field("featureControl", FeatureControlManager.class);
+        this.producerIds = field("producerIdControlManager", ProducerIdControlManager.class);
+    }
+
+    private <T> T field(String name, Class<T> type) {
+        try {
+            java.lang.reflect.Field field = QuorumController.class.getDeclaredField(name);
+            field.setAccessible(true);
+            return type.cast(field.get(controller));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("This Kafka release has no QuorumController." + name, e);
+        }
+    }
+
+    public Controller controller() {
+        return controller;
+    }
+
+    /** Appends the records as one batch, and completes with the offset of the last once it is committed. */
+    public CompletableFuture<Long> write(
+            String name, Duration queueTimeout, Supplier<List<ApiMessageAndVersion>> records) {
+        AtomicLong lastOffset = new AtomicLong();
+        OptionalLong deadline = OptionalLong.of(controller.time().nanoseconds() + queueTimeout.toNanos());
+        return controller
+                .appendWriteEvent(name, deadline, new QuorumController.ControllerWriteOperation<Void>() {
+                    @Override
+                    public ControllerResult<Void> generateRecordsAndResult() {
+                        return ControllerResult.atomicOf(records.get(), null);
+                    }
+
+                    @Override
+                    public void processBatchEndOffset(long offset) {
+                        lastOffset.set(offset);
+                    }
+                })
+                .thenApply(committed -> lastOffset.get());
+    }
+
+    public Map<String, String> settings(ConfigResource resource) {
+        return controller.configurationControl().getConfigs(resource);
+    }
+
+    public Map<String, Uuid> topics() {
+        return controller.replicationControl().findAllTopicIds(Long.MAX_VALUE);
+    }
+
+    public Optional<Uuid> topicId(String name) {
+        return Optional.ofNullable(controller.replicationControl().getTopicId(name));
+    }
+
+    public Optional<String> topicName(Uuid id) {
+        return Optional.ofNullable(controller.replicationControl().getTopic(id)).map(topic -> topic.name());
+    }
+
+    public int partitionCount(Uuid topic) {
+        return controller.replicationControl().getTopic(topic).numPartitions(Long.MAX_VALUE);
+    }
+
+    public Optional<PartitionRegistration> partition(Uuid topic, int index) {
+        return Optional.ofNullable(controller.replicationControl().getPartition(topic, index));
+    }
+
+    /** The record that would create the partition as it is. */
+    public ApiMessageAndVersion partitionRecord(Uuid topic, int index) {
+        ImageWriterOptions options = new ImageWriterOptions.Builder(features.metadataVersionOrThrow())
+                .setEligibleLeaderReplicasEnabled(features.isElrFeatureEnabled())
+                .build();
+        return controller.replicationControl().getPartition(topic, index).toRecord(topic, index, options);
+    }
+
+    /** Kafka's own checks and placement for a new topic. Nothing is appended. */
+    public List<ApiMessageAndVersion> planTopic(CreatableTopic topic) {
+        CreateTopicsRequestData request = new CreateTopicsRequestData();
+        request.topics().add(topic);
+        var result = controller.replicationControl().createTopics(context(), request, Set.of(), false);
+        var answer = result.response().topics().find(topic.name());
+        return unlessFailed(new ApiError(answer.errorCode(), answer.errorMessage()), result);
+    }
+
+    public List<ApiMessageAndVersion> planPartitions(String topic, int count) {
+        var request = new CreatePartitionsTopic().setName(topic).setCount(count).setAssignments(null);
+        var result = controller.replicationControl().createPartitions(context(), List.of(request));
+        var answer = result.response().get(0);
+        return unlessFailed(new ApiError(answer.errorCode(), answer.errorMessage()), result);
+    }
+
+    public List<ApiMessageAndVersion> planSettings(
+            ConfigResource resource, Map<String, Map.Entry<AlterConfigOp.OpType, String>> changes) {
+        var result = controller.configurationControl().incrementalAlterConfig(resource, changes, false, false);
+        return unlessFailed(result.response(), result);
+    }
+
+    private static List<ApiMessageAndVersion> unlessFailed(ApiError error, ControllerResult<?> result) {
+        if (error.isFailure()) {
+            throw error.exception();
+        }
+        return result.records();
+    }
+
+    public static ControllerRequestContext context() {
+        return new ControllerRequestContext(new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
+    }
+
+    public long nextProducerId() {
+        return producerIds.nextProducerBlock().firstProducerId();
+    }
+
+    public short featureLevel(String feature) {
+        return features.finalizedFeatures(Long.MAX_VALUE).versionOrDefault(feature, (short) 0);
+    }
+
+    public Collection<BrokerRegistration> brokers() {
+        return controller.clusterControl().brokerRegistrations().values();
+    }
+
+    public Collection<ControllerRegistration> controllers() {
+        return controller.clusterControl().controllerRegistrations().values();
+    }
+}

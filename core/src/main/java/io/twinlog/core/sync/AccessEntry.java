@@ -1,0 +1,32 @@
+package io.twinlog.core.sync;
+
+import java.util.List;
+
+/**
+ * One ACL, one quota of one client, or one SCRAM credential.
+ *
+ * @param key the fields that identify it
+ * @param value what it is set to; a secret for a credential
+ * @param imported whether the cluster that lists it got it from the other one, through a link in the other direction
+ */
+public record AccessEntry(Kind kind, List<String> key, String value, boolean imported) {
+    public enum Kind {
+        ACL,
+        QUOTA,
+        SCRAM
+    }
+
+    /** Stands for the entry in Twinlog's own state. The value has no part in it. */
+    public String fingerprint() {
+        return Digest.of(kind + "\0" + String.join("\0", key)).substring(0, 20);
+    }
+
+    public AccessEntry asImported() {
+        return new AccessEntry(kind, key, value, true);
+    }
+
+    @Override
+    public String toString() {
+        return kind + "(" + String.join(" ", key) + ")";
+    }
+}

@@ -1,0 +1,109 @@
+package io.twinlog.core.sync;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Shadow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What makes a link impossible. Each check throws a {@link Refusal}. */
+public final class LinkRules {
+    private LinkRules() {}
+
+    /**
+     * No topic or group may belong to two links. Whether two patterns overlap is only known for the names at hand, so
+     * the controller also refuses a new topic that two links would cover.
+     */
+    public static void checkOverlap(LinkSpec spec, Collection<Link> links, Collection<String> topics) {
+        for (Link other : links) {
+            if (other.spec().id().equals(spec.id())) {
+                continue;
+            }
+            if (other.name().equals(spec.name())) {
+                throw new Refusal("There is already a link named " + spec.name()
+                        + "; choose another name, or delete that link first.");
+            }
+            List<String> both = topics.stream()
+                    .filter(spec::coversTopic)
+                    .filter(other.spec()::coversTopic)
+                    .toList();
+            if (!both.isEmpty() && !other.spec().peerClusterId().equals(spec.peerClusterId())) {
+                throw new Refusal(
+                        "Link " + other.name() + " already joins " + Names.some(both) + " to cluster "
+                                + other.spec().peerClusterId()
+                                + ", and chains of three clusters are not supported; exclude those topics, or delete that link first.");
+            }
+            if (!both.isEmpty() || overlap(spec.topics(), other.spec().topics())) {
+                throw new Refusal("Link " + other.name() + " already covers "
+                        + (both.isEmpty() ? "topics of this pattern" : Names.some(both))
+                        + "; exclude them from one of the two links.");
+            }
+            if (overlap(spec.groups(), other.spec().groups())) {
+                throw new Refusal("Link " + other.name()
+                        + " already covers groups of this pattern; give each link group patterns of its own.");
+            }
+        }
+    }
+
+    /** Tries a name made from each include pattern, which finds the overlaps of literals, prefixes and suffixes. */
+    private static boolean overlap(NameFilter one, NameFilter other) {
+        return Stream.concat(one.include().stream(), other.include().stream())
+                .map(pattern -> pattern.replace(".*", "x").replace(".+", "x").replace("\\", ""))
+                .anyMatch(name -> one.matches(name) && other.matches(name));
+    }
+
+    public static void checkSupported(Catalog catalog) {
+        List<String> tiered = catalog.topics().stream()
+                .filter(TopicSettings::isTiered)
+                .map(TopicSpec::name)
+                .toList();
+        if (!tiered.isEmpty()) {
+            throw new Refusal("Tiered storage is on for " + Names.some(tiered)
+                    + " and cannot be mirrored; exclude those topics from the link.");
+        }
+    }
+
+    /** The standby may already have a covered topic only if it is a copy of the writer's. */
+    public static void checkConflicts(List<LocalCluster.Topic> writer, List<LocalCluster.Topic> standby) {
+        Map<String, UUID> ids =
+                writer.stream().collect(Collectors.toMap(LocalCluster.Topic::name, LocalCluster.Topic::id));
+        List<String> different = new ArrayList<>();
+        List<String> extra = new ArrayList<>();
+        for (LocalCluster.Topic topic : standby) {
+            if (!topic.id().equals(ids.get(topic.name()))) {
+                (ids.containsKey(topic.name()) ? different : extra).add(topic.name());
+            }
+        }
+        if (!different.isEmpty()) {
+            throw new Refusal(
+                    "The standby has its own " + Names.some(different)
+                            + ", with another topic ID than the writer's; delete those topics there, or exclude them from the link.");
+        }
+        if (!extra.isEmpty()) {
+            throw new Refusal(
+                    "The standby has " + Names.some(extra)
+                            + ", which the link would cover but the writer lacks; exclude those topics from the link, or delete them on the standby.");
+        }
+    }
+
+    /** A group or a transactional ID must belong to the same partition of its coordinator's log on both clusters. */
+    public static void checkCoordinators(Shadow shadow, int writerPartitions, int standbyPartitions) {
+        if (writerPartitions != standbyPartitions) {
+            throw new Refusal(shadow.sourceTopic() + " has " + writerPartitions + " partitions on the writer and "
+                    + standbyPartitions + " on the standby; use a standby that was set up with "
+                    + partitionsSetting(shadow) + "=" + writerPartitions + ".");
+        }
+    }
+
+    public static String partitionsSetting(Shadow shadow) {
+        return shadow == Shadow.OFFSETS ? "offsets.topic.num.partitions" : "transaction.state.log.num.partitions";
+    }
+}

@@ -1,0 +1,74 @@
+package io.twinlog.core.sync;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Which settings a standby's copy of a topic has. */
+public final class TopicSettings {
+    public static final String TIERED = "remote.storage.enable";
+    static final String MIN_IN_SYNC = "min.insync.replicas";
+    private static final String UNCLEAN = "unclean.leader.election.enable";
+
+    /** These name brokers, so each cluster keeps its own. */
+    private static final Set<String> LOCAL =
+            Set.of("leader.replication.throttled.replicas", "follower.replication.throttled.replicas");
+
+    /** These decide what a topic accepts and keeps, so they cross over even where they are the writer's defaults. */
+    private static final List<String> INHERITED = List.of(
+            "cleanup.policy",
+            "retention.ms",
+            "retention.bytes",
+            "delete.retention.ms",
+            "min.compaction.lag.ms",
+            "max.compaction.lag.ms",
+            "max.message.bytes",
+            "segment.bytes",
+            "compression.type",
+            "message.timestamp.type",
+            "message.timestamp.before.max.ms",
+            "message.timestamp.after.max.ms",
+            "flush.messages",
+            "flush.ms",
+            MIN_IN_SYNC,
+            UNCLEAN);
+
+    private TopicSettings() {}
+
+    public static boolean isLocal(String key) {
+        return LOCAL.contains(key);
+    }
+
+    public static boolean isTiered(TopicSpec topic) {
+        return Boolean.parseBoolean(topic.settings().getOrDefault(TIERED, "").trim());
+    }
+
+    static Map<String, String> shared(Map<String, String> settings) {
+        Map<String, String> shared = new TreeMap<>(settings);
+        shared.keySet().removeAll(LOCAL);
+        return shared;
+    }
+
+    /** The writer's defaults that must be set on each copy, because the standby's differ and are not safer. */
+    static Map<String, String> inherited(Catalog writer, Catalog standby) {
+        Map<String, String> inherited = new TreeMap<>();
+        for (String key : INHERITED) {
+            String theirs = writer.defaults().get(key);
+            String ours = standby.defaults().get(key);
+            if (theirs != null && ours != null && !theirs.equals(ours) && !isSafer(key, ours, theirs)) {
+                inherited.put(key, theirs);
+            }
+        }
+        return inherited;
+    }
+
+    private static boolean isSafer(String key, String value, String other) {
+        return switch (key) {
+            case MIN_IN_SYNC -> Long.parseLong(value.trim()) > Long.parseLong(other.trim());
+            case "flush.messages", "flush.ms" -> Long.parseLong(value.trim()) < Long.parseLong(other.trim());
+            case UNCLEAN -> !Boolean.parseBoolean(value.trim());
+            default -> false;
+        };
+    }
+}
