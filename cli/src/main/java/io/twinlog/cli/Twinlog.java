@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             HistoryCommand.class,
             QuarantineCommands.class,
             SandboxCommands.class,
+            CheckKafkaCommand.class,
             CompletionCommand.class,
         })
 public final class Twinlog {

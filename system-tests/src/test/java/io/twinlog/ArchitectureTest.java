@@ -1,0 +1,92 @@
+package io.twinlog;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+/** The layout that docs/architecture.md describes. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("/shaded/"))
+            .importPackages("io.twinlog");
+
+    @Test
+    void theProtocolHasNoKafkaAndNoInputOrOutput() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.twinlog.core..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "kafka..", "org.apache.kafka..", "java.net..", "java.nio.file..", "java.nio.channels..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theProtocolIsGivenItsClockAndItsThreads() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.twinlog.core..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, Executors.class)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheAgentTouchesABrokersInternals() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.twinlog.agent..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "kafka..",
+                        "scala..",
+                        "org.apache.kafka.server..",
+                        "org.apache.kafka.storage..",
+                        "org.apache.kafka.controller..",
+                        "org.apache.kafka.coordinator..",
+                        "org.apache.kafka.image..",
+                        "org.apache.kafka.metadata..",
+                        "io.twinlog.agent..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theAgentKnowsNothingOfTheToolsAroundIt() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.twinlog.agent..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.twinlog.cli..", "io.twinlog.lab..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theDrillSharesNoLogicWithWhatItChecks() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.twinlog.lab..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.twinlog.core.flip..",
+                        "io.twinlog.core.lease..",
+                        "io.twinlog.core.point..",
+                        "io.twinlog.core.mirror..",
+                        "io.twinlog.core.groups..",
+                        "io.twinlog.core.producers..")
+                .check(PRODUCT);
+    }
+}
