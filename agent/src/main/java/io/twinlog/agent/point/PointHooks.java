@@ -25,14 +25,14 @@ import scala.runtime.BoxedUnit;
 
 /** What the recovery point's advice calls. Controllers use some of the same classes, and there it does nothing. */
 public final class PointHooks {
-    private record Parts(Markers markers, TransactionSpans spans, ReaderHold readers) {}
+    private record Parts(Markers markers, Admission admission, ReaderHold readers) {}
 
     private static volatile @Nullable Parts parts;
 
     private PointHooks() {}
 
-    static void install(Markers markers, TransactionSpans spans, ReaderHold readers) {
-        parts = new Parts(markers, spans, readers);
+    static void install(Markers markers, Admission admission, ReaderHold readers) {
+        parts = new Parts(markers, admission, readers);
     }
 
     /** True if Kafka must not send the markers now. */
@@ -59,11 +59,11 @@ public final class PointHooks {
     public static boolean addPartitions(
             String transactionalId, Set<TopicPartition> partitions, Function1<Errors, BoxedUnit> respond) {
         Parts now = parts;
-        if (now == null || now.spans().allows(transactionalId, partitions)) {
-            return false;
+        Errors error = now == null ? Errors.NONE : now.admission().check(transactionalId, partitions);
+        if (error != Errors.NONE) {
+            respond.apply(error);
         }
-        respond.apply(Errors.POLICY_VIOLATION);
-        return true;
+        return error != Errors.NONE;
     }
 
     public static void markerAppended(ProducerStateManager producers, CompletedTxn transaction) {

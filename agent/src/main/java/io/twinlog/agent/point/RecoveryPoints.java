@@ -23,7 +23,7 @@ public final class RecoveryPoints implements Component {
         new LeaderCalls(broker).serve();
         new MarkerFence(broker).install();
         broker.provide(Coverage.class, coverage);
-        PointHooks.install(markers, new TransactionSpans(broker, coordinator), new ReaderHold(coverage));
+        PointHooks.install(markers, new Admission(broker, coordinator), new ReaderHold(coverage));
     }
 
     @Override
