@@ -1,0 +1,155 @@
+package io.twinlog.cli.verify;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Compares two copies of one partition, from where both start to where the longer one ended when first asked. It is
+ * handed what was fetched, and treats both copies alike.
+ */
+final class Comparison {
+    /** How often the end may move on in search of the record that replaced a compacted one. */
+    private static final int MOST_EXTENSIONS = 3;
+
+    record Range(long start, long end) {}
+
+    final TopicPartition partition;
+    final Compaction compaction = new Compaction();
+    private final boolean compacted;
+    private long position;
+    private long end = -1;
+    private int extensions;
+    private @Nullable Difference difference;
+    private String obstacle = "it could not be read";
+    volatile long offsets;
+    volatile long bytes;
+
+    Comparison(TopicPartition partition, boolean compacted) {
+        this.partition = partition;
+        this.compacted = compacted;
+    }
+
+    long position() {
+        return position;
+    }
+
+    boolean wantsRecords() {
+        return difference == null && position < end;
+    }
+
+    boolean done() {
+        return difference != null || (end >= 0 && position >= end && !compaction.waiting());
+    }
+
+    @Nullable Difference difference() {
+        return difference;
+    }
+
+    /** Takes the offsets that each copy holds now. */
+    void bound(Range here, Range there) {
+        long start = Math.max(here.start(), there.start());
+        long longer = Math.max(here.end(), there.end());
+        if (start > position) {
+            position = start;
+            compaction.forget();
+        }
+        if (end < 0) {
+            end = longer;
+        } else if (position >= end && compaction.waiting()) {
+            if (longer > position && extensions++ < MOST_EXTENSIONS) {
+                end = longer;
+            } else {
+                differ(compaction.firstUnexcused().orElseThrow(), "only one cluster has this record, and nothing replaced it");
+            }
+        }
+        obstacle = here.end() == there.end()
+                ? "it could not be read beyond this offset"
+                : "it ends at %d on this cluster and at %d on the other".formatted(here.end(), there.end());
+    }
+
+    /** Takes what each copy returned for {@link #position}, and says whether that moved on. */
+    boolean compare(MemoryRecords here, MemoryRecords there) {
+        Deque<Batch> ours = new ArrayDeque<>(Batch.of(here));
+        Deque<Batch> theirs = new ArrayDeque<>(Batch.of(there));
+        long before = position;
+        while (difference == null && !ours.isEmpty() && !theirs.isEmpty()) {
+            int order = Long.compare(ours.element().header().baseOffset(), theirs.element().header().baseOffset());
+            Batch batch = (order <= 0 ? ours : theirs).remove();
+            if (order == 0) {
+                compareBatches(batch, theirs.remove());
+            } else if (compacted) {
+                batch.header().forEach(record -> see(batch.header(), record, false));
+            } else {
+                differ(batch.header().baseOffset(), "only " + (order < 0 ? "this" : "the other") + " cluster has a batch here");
+            }
+            offsets += Math.max(0, batch.header().nextOffset() - position);
+            bytes += batch.bytes().remaining();
+            position = Math.max(position, batch.header().nextOffset());
+        }
+        return position > before;
+    }
+
+    /** Notes why there is no progress, in case that lasts. */
+    void blocked(String reason) {
+        obstacle = reason;
+    }
+
+    void giveUp() {
+        difference = new Difference(partition.topic(), partition.partition(), end < 0 ? null : position, obstacle);
+    }
+
+    void differ(long offset, String reason) {
+        difference = new Difference(partition.topic(), partition.partition(), offset, reason);
+    }
+
+    private void compareBatches(Batch ours, Batch theirs) {
+        RecordBatch header = ours.header();
+        if (ours.bytes().equals(theirs.bytes())) {
+            if (compaction.waiting()) {
+                header.forEach(record -> see(header, record, true));
+            }
+        } else if (!header.isValid() || !theirs.header().isValid()) {
+            differ(header.baseOffset(), "the batch is corrupt on " + (header.isValid() ? "the other" : "this") + " cluster");
+        } else if (compacted && ours.identity().equals(theirs.identity())) {
+            compareRecords(header, theirs.header());
+        } else {
+            differ(header.baseOffset(), "the batches differ (leader epoch %d on this cluster, %d on the other)"
+                    .formatted(header.partitionLeaderEpoch(), theirs.header().partitionLeaderEpoch()));
+        }
+    }
+
+    private void compareRecords(RecordBatch ours, RecordBatch theirs) {
+        SortedMap<Long, List<Record>> byOffset = new TreeMap<>();
+        for (RecordBatch batch : List.of(ours, theirs)) {
+            batch.forEach(record -> byOffset.computeIfAbsent(record.offset(), offset -> new ArrayList<>()).add(record));
+        }
+        for (List<Record> copies : byOffset.values()) {
+            if (copies.size() > 1 && !content(copies.get(0)).equals(content(copies.get(1)))) {
+                differ(copies.get(0).offset(), "the records differ");
+                return;
+            }
+            see(ours, copies.get(0), copies.size() > 1);
+        }
+    }
+
+    private void see(RecordBatch batch, Record record, boolean onBoth) {
+        if (record.offset() >= position) {
+            compaction.see(batch, record, onBoth);
+        }
+    }
+
+    private static List<?> content(Record record) {
+        return Arrays.asList(record.timestamp(), record.key(), record.value(), List.of(record.headers()));
+    }
+}

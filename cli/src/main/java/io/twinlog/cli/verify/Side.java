@@ -1,0 +1,163 @@
+package io.twinlog.cli.verify;
+
+import java.time.Duration;
+import io.twinlog.client.Endpoint;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.twinlog.core.Refusal;
+import java.util.Set;
+import java.util.stream.Stream;
+
+import io.twinlog.cli.Remote;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/** One cluster's partitions and leaders at one moment, and raw reads of their logs with an ordinary client's rights. */
+final class Side {
+    private static final Duration LIMIT = Duration.ofSeconds(30);
+    private static final int FETCH_BYTES = 8 << 20;
+    private static final int SMALLEST_SHARE_BYTES = 1 << 20;
+
+    final String name;
+    private final Remote remote;
+    private final Cluster cluster;
+
+    Side(String name, Remote remote) {
+        this.name = name;
+        this.remote = remote;
+        this.cluster = remote.<MetadataResponse>request(MetadataRequest.Builder.allTopics()).buildCluster();
+    }
+
+    String clusterId() {
+        return cluster.clusterResource().clusterId();
+    }
+
+    Stream<TopicPartition> partitions(Predicate<String> topics) {
+        return cluster.topics().stream()
+                .filter(topics)
+                .flatMap(topic -> cluster.partitionsForTopic(topic).stream())
+                .map(partition -> new TopicPartition(partition.topic(), partition.partition()));
+    }
+
+    boolean has(TopicPartition partition) {
+        return cluster.partition(partition) != null;
+    }
+
+    Uuid topicId(TopicPartition partition) {
+        return cluster.topicId(partition.topic());
+    }
+
+    @Nullable Endpoint leader(TopicPartition partition) {
+        Node leader = cluster.leaderFor(partition);
+        return leader == null ? null : Endpoint.of(leader);
+    }
+
+    Set<String> compacted(Predicate<String> topics) {
+        DescribeConfigsRequestData request = new DescribeConfigsRequestData();
+        cluster.topics().stream().filter(topics).forEach(topic -> request.resources()
+                .add(new DescribeConfigsResource()
+                        .setResourceType(ConfigResource.Type.TOPIC.id())
+                        .setResourceName(topic)
+                        .setConfigurationKeys(List.of(TopicConfig.CLEANUP_POLICY_CONFIG))));
+        Set<String> compacted = new HashSet<>();
+        DescribeConfigsResponse response = remote.request(new DescribeConfigsRequest.Builder(request));
+        for (var topic : response.data().results()) {
+            succeeded(topic.errorCode(), topic.resourceName());
+            if (topic.configs().stream().anyMatch(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))) {
+                compacted.add(topic.resourceName());
+            }
+        }
+        return compacted;
+    }
+
+    /** The offsets that one leader holds. Partitions that it cannot serve now are left out. */
+    Map<TopicPartition, Comparison.Range> ranges(Endpoint leader, List<Comparison> wanted) {
+        Map<TopicPartition, Long> starts = offsets(leader, wanted, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        Map<TopicPartition, Long> ends = offsets(leader, wanted, ListOffsetsRequest.LATEST_TIMESTAMP);
+        Map<TopicPartition, Comparison.Range> ranges = new HashMap<>();
+        starts.forEach((partition, start) -> {
+            Long end = ends.get(partition);
+            if (end != null) {
+                ranges.put(partition, new Comparison.Range(start, end));
+            }
+        });
+        return ranges;
+    }
+
+    /** The next batches of each partition, as stored. Partitions that the leader cannot serve now are left out. */
+    Map<TopicPartition, MemoryRecords> fetch(Endpoint leader, List<Comparison> wanted) {
+        int share = Math.max(SMALLEST_SHARE_BYTES, FETCH_BYTES / wanted.size());
+        Map<TopicPartition, FetchRequest.PartitionData> request = new LinkedHashMap<>();
+        for (Comparison one : wanted) {
+            request.put(one.partition, new FetchRequest.PartitionData(topicId(one.partition), one.position(), -1, share, Optional.empty()));
+        }
+        FetchResponse response = call(leader, FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 0, request).setMaxBytes(FETCH_BYTES));
+        Map<TopicPartition, MemoryRecords> fetched = new HashMap<>();
+        for (var topic : response.data().responses()) {
+            String topicName = cluster.topicName(topic.topicId());
+            for (var partition : topic.partitions()) {
+                if (succeeded(partition.errorCode(), topicName)) {
+                    fetched.put(new TopicPartition(topicName, partition.partitionIndex()), (MemoryRecords) FetchResponse.recordsOrFail(partition));
+                }
+            }
+        }
+        return fetched;
+    }
+
+    private Map<TopicPartition, Long> offsets(Endpoint leader, List<Comparison> wanted, long which) {
+        Map<TopicPartition, ListOffsetsPartition> request = new HashMap<>();
+        for (Comparison one : wanted) {
+            request.put(one.partition, new ListOffsetsPartition().setPartitionIndex(one.partition.partition()).setTimestamp(which));
+        }
+        ListOffsetsResponse response = call(leader, ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(request)));
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        for (var topic : response.topics()) {
+            for (var partition : topic.partitions()) {
+                if (succeeded(partition.errorCode(), topic.name())) {
+                    offsets.put(new TopicPartition(topic.name(), partition.partitionIndex()), partition.offset());
+                }
+            }
+        }
+        return offsets;
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals")
+    private <T extends AbstractResponse> T call(Endpoint broker, AbstractRequest.Builder<?> request) {
+        return remote.connections().with(broker, LIMIT, connection -> connection.<T>call(request, LIMIT));
+    }
+
+    private boolean succeeded(short errorCode, String topic) {
+        if (errorCode == Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
+            throw new Refusal("You may not read topic '%s' on %s; ask for Read and DescribeConfigs on the linked topics.".formatted(topic, name));
+        }
+        return errorCode == Errors.NONE.code();
+    }
+}

@@ -1,0 +1,19 @@
+package io.twinlog.cli.verify;
+
+import java.util.List;
+
+/**
+ * What a comparison found.
+ *
+ * @param offsets how many offsets were compared
+ * @param compactedRecords records that only one cluster still has, because the other has compacted them away
+ * @param unprovenRecords those of them whose replacement was not looked for, since there were too many keys
+ */
+public record Verdict(
+        boolean identical,
+        int partitions,
+        long offsets,
+        long bytes,
+        long compactedRecords,
+        long unprovenRecords,
+        List<Difference> differences) {}
