@@ -15,10 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class Remote implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final int MOST_GREETINGS = 4;
-private static final String ASK_AGAIN = "try again, or look at its brokers' logs.";
+    private static final String ASK_AGAIN = "try again, or look at its brokers' logs.";
 
     private final List<String> bootstrap;
     private final Map<String, String> settings;
@@ -52,7 +52,9 @@ private static final String ASK_AGAIN = "try again, or look at its brokers' logs
 
     /** Sends a call that changes something, once. */
     public <R> R order(Call<R> call) {
-        return reach(() -> client.call(call, ORDER_LIMIT), "the command may still take effect, so see 'twinlog status' and repeat it if not.");
+        return reach(
+                () -> client.call(call, ORDER_LIMIT),
+                "the command may still take effect, so see 'twinlog status' and repeat it if not.");
     }
 
     /** Sends a call that may be repeated until it is answered, as it must be while brokers come and go. */
@@ -72,16 +74,26 @@ private static final String ASK_AGAIN = "try again, or look at its brokers' logs
     }
 
     /** Sends one of Kafka's own requests that changes nothing. */
-@SuppressWarnings("TypeParameterUnusedInFormals")
-public <T extends AbstractResponse> T request(AbstractRequest.Builder<?> request) {
-return reach(() -> client.withBroker(QUESTION_LIMIT, broker -> connections.with(broker, QUESTION_LIMIT, connection -> connection.<T>call(request, QUESTION_LIMIT))), ASK_AGAIN);
-}
+    @SuppressWarnings("TypeParameterUnusedInFormals")
+    public <T extends AbstractResponse> T request(AbstractRequest.Builder<?> request) {
+        return reach(
+                () -> client.withBroker(
+                        QUESTION_LIMIT,
+                        broker -> connections.with(
+                                broker, QUESTION_LIMIT, connection -> connection.<T>call(request, QUESTION_LIMIT))),
+                ASK_AGAIN);
+    }
 
-/** Settings for one of Kafka's own clients of this cluster. */
+    /** Settings for one of Kafka's own clients of this cluster. */
     public Map<String, Object> clientSettings() {
         Map<String, Object> all = new HashMap<>(settings);
         all.put("bootstrap.servers", String.join(",", bootstrap));
         return all;
+    }
+
+    /** The first address, which stands for the cluster before people. */
+    public String address() {
+        return bootstrap.get(0);
     }
 
     public Connections connections() {

@@ -39,6 +39,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ContinueAloneCommand.class,
             HistoryCommand.class,
             QuarantineCommands.class,
+            VerifyCommand.class,
+ConsoleCommand.class,
             SandboxCommands.class,
             CheckKafkaCommand.class,
             CompletionCommand.class,

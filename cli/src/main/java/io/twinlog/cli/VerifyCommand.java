@@ -1,18 +1,16 @@
 package io.twinlog.cli;
 
-import java.time.Duration;
-import io.twinlog.core.link.LinkSpec;
-import java.util.List;
-import io.twinlog.core.link.NameFilter;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.twinlog.core.Refusal;
 import io.twinlog.cli.verify.Verdict;
 import io.twinlog.cli.verify.Verifier;
-
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator.DescribeLink;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.NameFilter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -25,39 +23,34 @@ import picocli.CommandLine.Option;
 final class VerifyCommand extends ClusterCommand {
     private static final int ROWS = 20;
 
-    @Option(
-            names = "--peer-bootstrap-server",
-            paramLabel = "HOST:PORT,...",
-            description = "The other cluster, if you cannot reach it at the link's address.")
-    @Nullable Addresses peerBootstrap;
+    @Mixin
+    PeerOptions peerOptions;
 
     @Option(
-            names = "--peer-command-config",
-            paramLabel = "FILE",
-            description = "Client settings for the other cluster, if not those of --command-config.")
-    @Nullable Path peerConfig;
-
-    @Option(names = "--topics", paramLabel = "REGEX", defaultValue = ".*", description = "Only these of the link's topics.")
+            names = "--topics",
+            paramLabel = "REGEX",
+            defaultValue = ".*",
+            description = "Only these of the link's topics.")
     List<String> topics;
 
     @Option(
             names = "--wait",
             defaultValue = "10s",
             paramLabel = "TIME",
-            description = "How long a copy that is behind may stand still before that is a difference (${DEFAULT-VALUE}).")
+            description =
+                    "How long a copy that is behind may stand still before that is a difference (${DEFAULT-VALUE}).")
     Duration wait;
 
     @Override
     protected void run(Remote cluster) throws InterruptedException {
         NameFilter chosen = new NameFilter(topics, List.of());
         LinkSpec link = cluster.ask(new DescribeLink(options.link())).link().spec();
-        try (Remote peer = new Remote(
-                peerBootstrap == null ? link.peerBootstrap() : peerBootstrap.list(),
-                peerConfig == null ? options.commandConfig : peerConfig)) {
+        try (Remote peer = peerOptions.connect(link, options)) {
             Verdict verdict = new Verifier(cluster, peer, link.peerClusterId(), output::progress)
                     .verify(topic -> link.coversTopic(topic) && chosen.matches(topic), wait);
             if (verdict.partitions() == 0 && !chosen.equals(NameFilter.ALL)) {
-                throw new Refusal("No topic of link '%s' matches --topics; 'twinlog link describe' lists its topics.".formatted(link.name()));
+                throw new Refusal("No topic of link '%s' matches --topics; 'twinlog link describe' lists its topics."
+                        .formatted(link.name()));
             }
             output.result(verdict, () -> text(verdict));
             failIf(!verdict.identical());
@@ -65,19 +58,30 @@ final class VerifyCommand extends ClusterCommand {
     }
 
     private static String text(Verdict verdict) {
-        String compared = "Compared %s (%s) in %s.\n".formatted(
-                Text.count(verdict.offsets(), "offset"), Text.count(verdict.bytes(), "byte"), Text.count(verdict.partitions(), "partition"));
+        String compared = "Compared %s (%s) in %s.\n"
+                .formatted(
+                        Text.count(verdict.offsets(), "offset"),
+                        Text.count(verdict.bytes(), "byte"),
+                        Text.count(verdict.partitions(), "partition"));
         String compacted = verdict.compactedRecords() == 0
                 ? ""
                 : "One cluster has compacted away %s that the other still has (%s not traced to a replacement).\n"
-                        .formatted(Text.count(verdict.compactedRecords(), "record"), Text.number(verdict.unprovenRecords()));
+                        .formatted(
+                                Text.count(verdict.compactedRecords(), "record"),
+                                Text.number(verdict.unprovenRecords()));
         return compared
                 + compacted
-                + (verdict.identical() ? "The logs are the same." : "The logs DIFFER in " + Text.count(verdict.differences().size(), "partition") + ":\n")
+                + (verdict.identical()
+                        ? "The logs are the same."
+                        : "The logs DIFFER in "
+                                + Text.count(verdict.differences().size(), "partition") + ":\n")
                 + Text.table(
                         verdict.differences(),
                         ROWS,
-                        found -> List.of(found.topic() + "-" + found.partition(), Objects.toString(found.offset(), "-"), found.reason()),
+                        found -> List.of(
+                                found.topic() + "-" + found.partition(),
+                                Objects.toString(found.offset(), "-"),
+                                found.reason()),
                         "PARTITION",
                         "OFFSET",
                         "DIFFERENCE");

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -62,7 +61,9 @@ final class Compaction {
             unproven++;
         } else if (batch.isTransactional()) {
             byKey.put(key, new Unexcused(record.offset(), batch.producerId()));
-            keysByTransaction.computeIfAbsent(batch.producerId(), id -> new HashSet<>()).add(key);
+            keysByTransaction
+                    .computeIfAbsent(batch.producerId(), id -> new HashSet<>())
+                    .add(key);
         } else {
             byKey.put(key, new Unexcused(record.offset(), NO_TRANSACTION));
         }

@@ -5,14 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.SortedMap;
 import java.util.TreeMap;
-
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares two copies of one partition, from where both start to where the longer one ended when first asked. It is
@@ -52,7 +51,8 @@ final class Comparison {
         return difference != null || (end >= 0 && position >= end && !compaction.waiting());
     }
 
-    @Nullable Difference difference() {
+    @Nullable
+    Difference difference() {
         return difference;
     }
 
@@ -70,7 +70,9 @@ final class Comparison {
             if (longer > position && extensions++ < MOST_EXTENSIONS) {
                 end = longer;
             } else {
-                differ(compaction.firstUnexcused().orElseThrow(), "only one cluster has this record, and nothing replaced it");
+                differ(
+                        compaction.firstUnexcused().orElseThrow(),
+                        "only one cluster has this record, and nothing replaced it");
             }
         }
         obstacle = here.end() == there.end()
@@ -84,14 +86,18 @@ final class Comparison {
         Deque<Batch> theirs = new ArrayDeque<>(Batch.of(there));
         long before = position;
         while (difference == null && !ours.isEmpty() && !theirs.isEmpty()) {
-            int order = Long.compare(ours.element().header().baseOffset(), theirs.element().header().baseOffset());
+            int order = Long.compare(
+                    ours.element().header().baseOffset(),
+                    theirs.element().header().baseOffset());
             Batch batch = (order <= 0 ? ours : theirs).remove();
             if (order == 0) {
                 compareBatches(batch, theirs.remove());
             } else if (compacted) {
                 batch.header().forEach(record -> see(batch.header(), record, false));
             } else {
-                differ(batch.header().baseOffset(), "only " + (order < 0 ? "this" : "the other") + " cluster has a batch here");
+                differ(
+                        batch.header().baseOffset(),
+                        "only " + (order < 0 ? "this" : "the other") + " cluster has a batch here");
             }
             offsets += Math.max(0, batch.header().nextOffset() - position);
             bytes += batch.bytes().remaining();
@@ -120,19 +126,26 @@ final class Comparison {
                 header.forEach(record -> see(header, record, true));
             }
         } else if (!header.isValid() || !theirs.header().isValid()) {
-            differ(header.baseOffset(), "the batch is corrupt on " + (header.isValid() ? "the other" : "this") + " cluster");
+            differ(
+                    header.baseOffset(),
+                    "the batch is corrupt on " + (header.isValid() ? "the other" : "this") + " cluster");
         } else if (compacted && ours.identity().equals(theirs.identity())) {
             compareRecords(header, theirs.header());
         } else {
-            differ(header.baseOffset(), "the batches differ (leader epoch %d on this cluster, %d on the other)"
-                    .formatted(header.partitionLeaderEpoch(), theirs.header().partitionLeaderEpoch()));
+            differ(
+                    header.baseOffset(),
+                    "the batches differ (leader epoch %d on this cluster, %d on the other)"
+                            .formatted(
+                                    header.partitionLeaderEpoch(),
+                                    theirs.header().partitionLeaderEpoch()));
         }
     }
 
     private void compareRecords(RecordBatch ours, RecordBatch theirs) {
         SortedMap<Long, List<Record>> byOffset = new TreeMap<>();
         for (RecordBatch batch : List.of(ours, theirs)) {
-            batch.forEach(record -> byOffset.computeIfAbsent(record.offset(), offset -> new ArrayList<>()).add(record));
+            batch.forEach(record -> byOffset.computeIfAbsent(record.offset(), offset -> new ArrayList<>())
+                    .add(record));
         }
         for (List<Record> copies : byOffset.values()) {
             if (copies.size() > 1 && !content(copies.get(0)).equals(content(copies.get(1)))) {

@@ -7,4 +7,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offset null if the difference is not about one offset
  */
-public record Difference(String topic, int partition, @Nullable Long offset, String reason) {}
+public record Difference(
+        String topic, int partition, @Nullable Long offset, String reason) {}

@@ -1,20 +1,18 @@
 package io.twinlog.cli.verify;
 
-import java.time.Duration;
+import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
+import io.twinlog.core.Refusal;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import java.util.function.Predicate;
-import io.twinlog.core.Refusal;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-
-import io.twinlog.cli.Remote;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -38,6 +36,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /** One cluster's partitions and leaders at one moment, and raw reads of their logs with an ordinary client's rights. */
 final class Side {
@@ -52,7 +51,8 @@ final class Side {
     Side(String name, Remote remote) {
         this.name = name;
         this.remote = remote;
-        this.cluster = remote.<MetadataResponse>request(MetadataRequest.Builder.allTopics()).buildCluster();
+        this.cluster = remote.<MetadataResponse>request(MetadataRequest.Builder.allTopics())
+                .buildCluster();
     }
 
     String clusterId() {
@@ -74,23 +74,27 @@ final class Side {
         return cluster.topicId(partition.topic());
     }
 
-    @Nullable Endpoint leader(TopicPartition partition) {
+    @Nullable
+    Endpoint leader(TopicPartition partition) {
         Node leader = cluster.leaderFor(partition);
         return leader == null ? null : Endpoint.of(leader);
     }
 
     Set<String> compacted(Predicate<String> topics) {
         DescribeConfigsRequestData request = new DescribeConfigsRequestData();
-        cluster.topics().stream().filter(topics).forEach(topic -> request.resources()
-                .add(new DescribeConfigsResource()
-                        .setResourceType(ConfigResource.Type.TOPIC.id())
-                        .setResourceName(topic)
-                        .setConfigurationKeys(List.of(TopicConfig.CLEANUP_POLICY_CONFIG))));
+        cluster.topics().stream()
+                .filter(topics)
+                .forEach(topic -> request.resources()
+                        .add(new DescribeConfigsResource()
+                                .setResourceType(ConfigResource.Type.TOPIC.id())
+                                .setResourceName(topic)
+                                .setConfigurationKeys(List.of(TopicConfig.CLEANUP_POLICY_CONFIG))));
         Set<String> compacted = new HashSet<>();
         DescribeConfigsResponse response = remote.request(new DescribeConfigsRequest.Builder(request));
         for (var topic : response.data().results()) {
             succeeded(topic.errorCode(), topic.resourceName());
-            if (topic.configs().stream().anyMatch(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))) {
+            if (topic.configs().stream()
+                    .anyMatch(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))) {
                 compacted.add(topic.resourceName());
             }
         }
@@ -116,15 +120,22 @@ final class Side {
         int share = Math.max(SMALLEST_SHARE_BYTES, FETCH_BYTES / wanted.size());
         Map<TopicPartition, FetchRequest.PartitionData> request = new LinkedHashMap<>();
         for (Comparison one : wanted) {
-            request.put(one.partition, new FetchRequest.PartitionData(topicId(one.partition), one.position(), -1, share, Optional.empty()));
+            request.put(
+                    one.partition,
+                    new FetchRequest.PartitionData(
+                            topicId(one.partition), one.position(), -1, share, Optional.empty()));
         }
-        FetchResponse response = call(leader, FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 0, request).setMaxBytes(FETCH_BYTES));
+        FetchResponse response = call(
+                leader,
+                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 0, request)
+                        .setMaxBytes(FETCH_BYTES));
         Map<TopicPartition, MemoryRecords> fetched = new HashMap<>();
         for (var topic : response.data().responses()) {
             String topicName = cluster.topicName(topic.topicId());
             for (var partition : topic.partitions()) {
                 if (succeeded(partition.errorCode(), topicName)) {
-                    fetched.put(new TopicPartition(topicName, partition.partitionIndex()), (MemoryRecords) FetchResponse.recordsOrFail(partition));
+                    fetched.put(new TopicPartition(topicName, partition.partitionIndex()), (MemoryRecords)
+                            FetchResponse.recordsOrFail(partition));
                 }
             }
         }
@@ -134,10 +145,16 @@ final class Side {
     private Map<TopicPartition, Long> offsets(Endpoint leader, List<Comparison> wanted, long which) {
         Map<TopicPartition, ListOffsetsPartition> request = new HashMap<>();
         for (Comparison one : wanted) {
-            request.put(one.partition, new ListOffsetsPartition().setPartitionIndex(one.partition.partition()).setTimestamp(which));
+            request.put(
+                    one.partition,
+                    new ListOffsetsPartition()
+                            .setPartitionIndex(one.partition.partition())
+                            .setTimestamp(which));
         }
-        ListOffsetsResponse response = call(leader, ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(request)));
+        ListOffsetsResponse response = call(
+                leader,
+                ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+                        .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(request)));
         Map<TopicPartition, Long> offsets = new HashMap<>();
         for (var topic : response.topics()) {
             for (var partition : topic.partitions()) {
@@ -156,7 +173,9 @@ final class Side {
 
     private boolean succeeded(short errorCode, String topic) {
         if (errorCode == Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
-            throw new Refusal("You may not read topic '%s' on %s; ask for Read and DescribeConfigs on the linked topics.".formatted(topic, name));
+            throw new Refusal(
+                    "You may not read topic '%s' on %s; ask for Read and DescribeConfigs on the linked topics."
+                            .formatted(topic, name));
         }
         return errorCode == Errors.NONE.code();
     }

@@ -1,28 +1,27 @@
 package io.twinlog.cli.verify;
 
+import io.twinlog.cli.Remote;
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.twinlog.client.Endpoint;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.twinlog.core.Futures;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.twinlog.core.call.NoAnswer;
-import java.util.function.Predicate;
-import io.twinlog.core.Refusal;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-
-import io.twinlog.cli.Remote;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -60,7 +59,8 @@ public final class Verifier {
             Side here = here();
             Side there = there();
             plan(here, there, topics);
-            ticker.scheduleAtFixedRate(this::tell, PROGRESS_INTERVAL.toMillis(), PROGRESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            ticker.scheduleAtFixedRate(
+                    this::tell, PROGRESS_INTERVAL.toMillis(), PROGRESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             long progressNanos = System.nanoTime();
             while (true) {
                 long before = sum(one -> one.offsets);
@@ -92,8 +92,9 @@ public final class Verifier {
     private Side there() {
         Side there = new Side("the other cluster", peer);
         if (!there.clusterId().equals(peerClusterId)) {
-            throw new Refusal("The other cluster's address leads to cluster %s, not to %s; give one of its direct listeners as --peer-bootstrap-server."
-                    .formatted(there.clusterId(), peerClusterId));
+            throw new Refusal(
+                    "The other cluster's address leads to cluster %s, not to %s; give one of its direct listeners as --peer-bootstrap-server."
+                            .formatted(there.clusterId(), peerClusterId));
         }
         return there;
     }
@@ -120,7 +121,8 @@ public final class Verifier {
             } else if (ours == null || theirs == null) {
                 one.blocked("it has no leader on " + (ours == null ? here : there).name);
             } else {
-                groups.computeIfAbsent(new Leaders(ours, theirs), key -> new ArrayList<>()).add(one);
+                groups.computeIfAbsent(new Leaders(ours, theirs), key -> new ArrayList<>())
+                        .add(one);
             }
         }
         List<CompletableFuture<Void>> work = new ArrayList<>();
@@ -160,17 +162,19 @@ public final class Verifier {
 
     /** One that only one copy could serve waits for the next round, or it could use up every fetch. */
     private static boolean compare(
-            List<Comparison> reading, Map<TopicPartition, MemoryRecords> ours, Map<TopicPartition, MemoryRecords> theirs) {
+            List<Comparison> reading,
+            Map<TopicPartition, MemoryRecords> ours,
+            Map<TopicPartition, MemoryRecords> theirs) {
         boolean moved = false;
         for (Comparison one : List.copyOf(reading)) {
             MemoryRecords here = ours.getOrDefault(one.partition, MemoryRecords.EMPTY);
             MemoryRecords there = theirs.getOrDefault(one.partition, MemoryRecords.EMPTY);
             try {
                 if (one.compare(here, there)) {
-moved = true;
-} else if (!moved && (here.sizeInBytes() > 0 || there.sizeInBytes() > 0)) {
-moved = reading.remove(one);
-}
+                    moved = true;
+                } else if (!moved && (here.sizeInBytes() > 0 || there.sizeInBytes() > 0)) {
+                    moved = reading.remove(one);
+                }
             } catch (KafkaException e) {
                 one.differ(one.position(), "a batch cannot be read: " + e.getMessage());
             }
@@ -183,11 +187,13 @@ moved = reading.remove(one);
     }
 
     private void tell() {
-        progress.accept("Compared %,d offsets (%,d MB) so far.".formatted(sum(one -> one.offsets), sum(one -> one.bytes) / 1_000_000));
+        progress.accept("Compared %,d offsets (%,d MB) so far."
+                .formatted(sum(one -> one.offsets), sum(one -> one.bytes) / 1_000_000));
     }
 
     private Verdict verdict() {
-        List<Difference> differences = all.stream().flatMap(one -> Stream.ofNullable(one.difference())).toList();
+        List<Difference> differences =
+                all.stream().flatMap(one -> Stream.ofNullable(one.difference())).toList();
         return new Verdict(
                 differences.isEmpty(),
                 all.size(),

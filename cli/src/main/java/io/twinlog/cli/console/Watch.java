@@ -1,0 +1,117 @@
+package io.twinlog.cli.console;
+
+import io.twinlog.cli.Remote;
+import io.twinlog.cli.console.Picture.Entry;
+import io.twinlog.cli.console.Picture.Region;
+import io.twinlog.cli.console.Picture.Sample;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Operator.ReadHistory;
+import io.twinlog.core.call.Operator.Status;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.report.LinkStatus;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Polls both clusters, each on its own thread so that a dead one hides nothing. Page views cost them nothing. */
+public final class Watch implements AutoCloseable {
+    private static final long INTERVAL_MS = 1_000;
+    private static final long STALE_MS = 5_000;
+    private static final long HISTORY_INTERVAL_MS = 10_000;
+    private static final int MOST_SAMPLES = 900;
+    private static final int MOST_EVENTS = 50;
+
+    private final LinkSpec link;
+    private final List<Poller> pollers;
+    private final Deque<Sample> samples = new ArrayDeque<>();
+    private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(5);
+
+    public Watch(LinkSpec link, Remote local, Remote peer) {
+        this.link = link;
+        this.pollers = List.of(new Poller(local), new Poller(peer));
+        for (Poller poller : pollers) {
+            threads.scheduleWithFixedDelay(poller::readStatus, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
+            threads.scheduleWithFixedDelay(poller::readHistory, 0, HISTORY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        }
+        threads.scheduleWithFixedDelay(this::sample, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    public synchronized Picture picture() {
+        List<Entry> events = pollers.stream()
+                .flatMap(poller -> poller.events.stream())
+                .sorted(Comparator.comparingLong(Entry::timeMs).reversed())
+                .limit(MOST_EVENTS)
+                .toList();
+        return new Picture(
+                link.name(), link.witness(), System.currentTimeMillis(), regions(), List.copyOf(samples), events);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private List<Region> regions() {
+        return pollers.stream().map(Poller::region).toList();
+    }
+
+    /** The standby knows its lag best. */
+    private synchronized void sample() {
+        Optional<LinkStatus> view = regions().stream()
+                .flatMap(region -> Stream.ofNullable(region.status()))
+                .min(Comparator.comparing(status -> status.phase().writerSide()));
+        samples.add(new Sample(
+                System.currentTimeMillis(),
+                view.map(LinkStatus::lagRecords).orElse(null),
+                view.map(status -> status.figures().get("recovery_point_age_ms"))
+                        .orElse(null)));
+        if (samples.size() > MOST_SAMPLES) {
+            samples.remove();
+        }
+    }
+
+    private final class Poller {
+        private final Remote cluster;
+        private volatile Region latest;
+        private volatile List<Entry> events = List.of();
+
+        Poller(Remote cluster) {
+            this.cluster = cluster;
+            this.latest = new Region(cluster.address(), null, "It has not answered yet.", null);
+        }
+
+        /** A silent cluster takes long to time out, and its last answer must not pass for the present. */
+        Region region() {
+            Region now = latest;
+            Long answeredMs = now.answeredMs();
+            boolean stale =
+                    now.status() != null && answeredMs != null && System.currentTimeMillis() - answeredMs > STALE_MS;
+            return stale ? new Region(now.address(), null, "It has stopped answering.", answeredMs) : now;
+        }
+
+        void readStatus() {
+            try {
+                latest = new Region(
+                        cluster.address(), cluster.ask(new Status(link.name())), null, System.currentTimeMillis());
+            } catch (RuntimeException e) {
+                latest = new Region(cluster.address(), null, Futures.message(e), latest.answeredMs());
+            }
+        }
+
+        void readHistory() {
+            try {
+                events = cluster.ask(new ReadHistory(link.name())).events().stream()
+                        .map(event -> Entry.of(cluster.address(), event))
+                        .toList();
+            } catch (RuntimeException e) {
+                // The past stays true, and the region's card already shows that it is unreachable.
+            }
+        }
+    }
+}
