@@ -26,6 +26,7 @@ final class Components {
         all.add(new RecoveryPoints(broker));
 
         // Groups.
+        all.add(new io.twinlog.agent.groups.Groups(broker));
 
         // Topic sync and status.
         all.add(new TopicSync(broker));

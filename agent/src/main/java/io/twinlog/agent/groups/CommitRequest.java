@@ -1,0 +1,46 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+
+/**
+ * An offset commit, plain or transactional, whose offsets can be changed before Kafka stores them.
+ *
+ * @param memberEpoch the member's epoch or generation; negative if the committer is no member
+ */
+record CommitRequest(String group, int memberEpoch, boolean transactional, List<Entry> entries) {
+    record Entry(Slot slot, Position position, Consumer<Position> replace) {}
+
+    static CommitRequest of(OffsetCommitRequestData request) {
+        List<Entry> entries = new ArrayList<>();
+        request.topics()
+                .forEach(topic -> topic.partitions()
+                        .forEach(each -> entries.add(new Entry(
+                                new Slot(topic.name(), each.partitionIndex()),
+                                new Position(each.committedOffset(), each.committedLeaderEpoch()),
+                                to -> each.setCommittedOffset(to.offset())
+                                        .setCommittedLeaderEpoch(to.leaderEpoch())))));
+        return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), false, entries);
+    }
+
+    static CommitRequest of(TxnOffsetCommitRequestData request) {
+        List<Entry> entries = new ArrayList<>();
+        request.topics()
+                .forEach(topic -> topic.partitions()
+                        .forEach(each -> entries.add(new Entry(
+                                new Slot(topic.name(), each.partitionIndex()),
+                                new Position(each.committedOffset(), each.committedLeaderEpoch()),
+                                to -> each.setCommittedOffset(to.offset())
+                                        .setCommittedLeaderEpoch(to.leaderEpoch())))));
+        return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), true, entries);
+    }
+
+    boolean byMember() {
+        return memberEpoch >= 0;
+    }
+}

@@ -1,0 +1,61 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Shadow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.jspecify.annotations.Nullable;
+
+/** Runs Twinlog's operations in one partition of the local group coordinator, for one link. */
+final class Coordinator {
+    static final String TOPIC = Shadow.OFFSETS.sourceTopic();
+
+    private final Broker broker;
+    private final LinkSpec link;
+    private final TopicPartition partition;
+
+    /** Adds the records to write, and returns what its caller should learn once they are replicated. */
+    interface Operation<T> {
+        T run(Shard shard, List<CoordinatorRecord> records);
+    }
+
+    Coordinator(Broker broker, LinkSpec link, int index) {
+        this.broker = broker;
+        this.link = link;
+        this.partition = new TopicPartition(TOPIC, index);
+    }
+
+    /** The link as it is now; null once it is deleted. */
+    @Nullable
+    Link link(LinkView view) {
+        Link now = view.link(link.name());
+        return now != null && now.spec().id().equals(link.id()) ? now : null;
+    }
+
+    /** Waits for an operation. Its records may be split over batches, but stay in order. */
+    <T> T run(Operation<T> operation) {
+        return Futures.await(submit(false, operation));
+    }
+
+    <T> CompletableFuture<T> submit(boolean atomic, Operation<T> operation) {
+        return CoordinatorInternals.runtime(broker).scheduleWriteOperation("twinlog", partition, shard -> {
+            LinkView view = broker.view();
+            Link now = link(view);
+            if (now == null) {
+                throw new NoAnswer("link " + link.name() + " was deleted");
+            }
+            List<CoordinatorRecord> records = new ArrayList<>();
+            T result = operation.run(new Shard(shard, view, now), records);
+            return new CoordinatorResult<>(records, result, null, true, atomic);
+        });
+    }
+}

@@ -1,0 +1,79 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.WriterGroup;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+
+/** Makes a coordinator's offsets equal to the writer's. Only offsets on the link's topics are ever touched. */
+final class Copies {
+    private static final WriterGroup<CoordinatorRecord> ABSENT = new WriterGroup<>(Map.of(), false, List.of());
+
+    private Copies() {}
+
+    /** Replaces all of the link's groups: one that is not given is one that the writer lacks. */
+    static void replaceAll(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        shard.names().forEach(name -> all.putIfAbsent(name, ABSENT));
+        replace(shard, all, records);
+    }
+
+    static void replace(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        groups.forEach((name, group) -> {
+            if (!shard.covers(name) || shard.isLive(name)) {
+                return;
+            }
+            if (shard.isLocal(name)) {
+                if (!group.exists() && shard.group(name) != null) {
+                    return;
+                }
+                records.add(shard.unmarkingLocal(name));
+            }
+            replaceOffsets(shard, name, group, records);
+        });
+    }
+
+    /** Sends away the members that an old writer still holds. They have moved, and are not live on the standby. */
+    static void dismissMembers(Shard shard, List<CoordinatorRecord> records) {
+        for (String name : shard.names()) {
+            Group group = Objects.requireNonNull(shard.group(name));
+            boolean plain = group instanceof ClassicGroup classic && classic.isSimpleGroup();
+            if (!plain && group.type() != Group.GroupType.SHARE) {
+                shard.remove(name, records);
+                if (!shard.slots(name).isEmpty()) {
+                    records.add(GroupRecords.plainGroup(name));
+                }
+            }
+        }
+    }
+
+    private static void replaceOffsets(
+            Shard shard, String name, WriterGroup<CoordinatorRecord> group, List<CoordinatorRecord> records) {
+        List<Slot> present = shard.slots(name);
+        Set<Slot> deleted = new HashSet<>();
+        for (Slot slot : present) {
+            // A tombstone also voids what an old transaction left open, which could otherwise surface later.
+            if (shard.covers(slot) && (!group.offsets().containsKey(slot) || shard.inTransaction(name, slot))) {
+                records.add(GroupRecords.deletion(name, slot));
+                deleted.add(slot);
+            }
+        }
+        group.offsets().forEach((slot, commit) -> {
+            if (shard.covers(slot) && (deleted.contains(slot) || !commit.equals(shard.offset(name, slot)))) {
+                records.add(GroupRecords.offset(name, slot, commit));
+            }
+        });
+        if (group.offsets().isEmpty() && !deleted.isEmpty() && deleted.size() == present.size()) {
+            shard.remove(name, records);
+        }
+    }
+}

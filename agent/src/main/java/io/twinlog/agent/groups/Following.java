@@ -1,0 +1,133 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupLedger;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The standby's side of one coordinator: streams the writer's offsets into it for one generation. For one thread. */
+final class Following {
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Coordinator coordinator;
+    private final ShadowReader reader;
+    private final int generation;
+    private boolean dismissed;
+    private @Nullable Basis replacedOn;
+    private Set<String> skipped = Set.of();
+    private long wroteNanos;
+    private volatile List<String> conflicts = List.of();
+    private volatile @Nullable Long currentNanos;
+
+    /** When either part changes, changes alone no longer say how the local groups differ from the writer's. */
+    private record Basis(GroupLedger<CoordinatorRecord> ledger, LinkSpec spec) {}
+
+    /** @param skipped the groups that are live or were written here, and so must be looked at again */
+    private record Outcome(Set<String> skipped, Set<String> live) {}
+
+    Following(Coordinator coordinator, ShadowReader reader, int generation) {
+        this.coordinator = coordinator;
+        this.reader = reader;
+        this.generation = generation;
+    }
+
+    void step(Link link) {
+        if (!dismissed) {
+            dismissed = coordinator.run(this::dismiss);
+        }
+        boolean atEnd = reader.read(link, POLL);
+        if (reader.describes(generation)) {
+            copy(link);
+            if (atEnd) {
+                currentNanos = System.nanoTime();
+            }
+        }
+    }
+
+    int generation() {
+        return generation;
+    }
+
+    ShadowReader reader() {
+        return reader;
+    }
+
+    /** When the local groups last equalled all of the shadow; null if they never have. */
+    @Nullable
+    Long currentNanos() {
+        return currentNanos;
+    }
+
+    /** The writer's groups that are not copied, because they have members here. */
+    List<String> conflicts() {
+        return conflicts;
+    }
+
+    private boolean dismiss(Shard shard, List<CoordinatorRecord> records) {
+        checkStillFollows(shard);
+        if (shard.access() == GroupAccess.CLOSED) {
+            Copies.dismissMembers(shard, records);
+        }
+        return true;
+    }
+
+    private void copy(Link link) {
+        GroupLedger<CoordinatorRecord> ledger = reader.ledger();
+        Basis basis = new Basis(ledger, link.spec());
+        boolean startOver = !basis.equals(replacedOn);
+        Set<String> names = ledger.takeChanged();
+        if (!startOver && names.isEmpty() && System.nanoTime() - wroteNanos < REVIEW_NANOS) {
+            return;
+        }
+        names.addAll(startOver ? ledger.names() : skipped);
+        Map<String, WriterGroup<CoordinatorRecord>> groups = ledger.copy(names);
+        // A write that fails may have landed in part.
+        replacedOn = null;
+        Outcome outcome = coordinator.run((shard, records) -> write(shard, groups, startOver, records));
+        replacedOn = basis;
+        wroteNanos = System.nanoTime();
+        skipped = outcome.skipped();
+        conflicts = outcome.live().stream().filter(ledger::has).sorted().toList();
+    }
+
+    private Outcome write(
+            Shard shard,
+            Map<String, WriterGroup<CoordinatorRecord>> groups,
+            boolean startOver,
+            List<CoordinatorRecord> records) {
+        checkStillFollows(shard);
+        if (startOver) {
+            Copies.replaceAll(shard, groups, records);
+            GroupMark mark = new GroupMark(false, generation, null);
+            if (!mark.equals(shard.mark())) {
+                records.add(shard.marking(mark));
+            }
+        } else {
+            Copies.replace(shard, groups, records);
+        }
+        Set<String> live = shard.names().stream().filter(shard::isLive).collect(Collectors.toSet());
+        Set<String> again = new HashSet<>(live);
+        again.addAll(shard.localGroups());
+        return new Outcome(again, live);
+    }
+
+    /** Runs inside the write, so that nothing lands once a promotion has begun. */
+    private void checkStillFollows(Shard shard) {
+        if (!shard.link().phase().mirrors() || shard.link().generation() != generation) {
+            throw new NoAnswer("the link no longer mirrors generation " + generation);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.twinlog.agent.groups;
+
+import java.util.List;
+import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+
+/** The advice that joins the group coordinator to {@link GroupHooks}. */
+@SuppressWarnings("UnusedVariable")
+final class GroupAdvice {
+    private GroupAdvice() {}
+
+    static final class Member {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.This GroupCoordinatorShard shard, @Advice.Argument(1) Object request) {
+            GroupHooks.member(shard, request);
+        }
+    }
+
+    static final class Change {
+        @Advice.OnMethodEnter
+        static Admission enter(
+                @Advice.This GroupCoordinatorShard shard,
+                @Advice.Argument(0) AuthorizableRequestContext client,
+                @Advice.Argument(1) Object request) {
+            return GroupHooks.beforeChange(shard, client, request);
+        }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Enter Admission admission,
+                @Advice.Return(readOnly = false) CoordinatorResult<?, CoordinatorRecord> result) {
+            result = GroupHooks.afterChange(admission, result);
+        }
+    }
+
+    static final class Fetch {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.This GroupCoordinatorShard shard, @Advice.Argument(0) OffsetFetchRequestGroup request) {
+            GroupHooks.beforeFetch(shard, request.groupId());
+        }
+
+        @Advice.OnMethodExit
+        static void exit(@Advice.This GroupCoordinatorShard shard, @Advice.Return OffsetFetchResponseGroup answer) {
+            GroupHooks.afterFetch(shard, answer);
+        }
+    }
+
+    static final class Expire {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This GroupCoordinatorShard shard,
+                @Advice.Return(readOnly = false) CoordinatorResult<Void, CoordinatorRecord> result) {
+            result = GroupHooks.expiring(shard, result);
+        }
+    }
+
+    static final class Listing {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return(readOnly = false) List<ListedGroup> groups) {
+            groups = GroupHooks.listed(groups);
+        }
+    }
+}

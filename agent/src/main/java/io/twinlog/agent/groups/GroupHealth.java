@@ -1,0 +1,69 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Health;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.SyncHealth;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** What a standby's broker tells status and check about a link's groups. */
+final class GroupHealth {
+    private static final int MAX_NAMED = 10;
+
+    private GroupHealth() {}
+
+    static void report(Link link, Collection<Keeper> keepers, Health.Report report) {
+        if (!link.phase().mirrors() || keepers.isEmpty()) {
+            return;
+        }
+        Set<String> live = new TreeSet<>();
+        Set<String> shared = new TreeSet<>();
+        Long oldestMs = 0L;
+        String error = null;
+        for (Keeper keeper : keepers) {
+            Following following = keeper.following();
+            Long current = following == null ? null : following.currentNanos();
+            oldestMs = current == null || oldestMs == null
+                    ? null
+                    : (Long) Math.max(oldestMs, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current));
+            error = error == null ? keeper.lastError() : error;
+            if (following != null) {
+                live.addAll(following.conflicts());
+                following.reader().shareGroups().stream()
+                        .filter(link.spec()::coversGroup)
+                        .forEach(shared::add);
+            }
+        }
+        report.syncs().add(new SyncHealth("group offsets", oldestMs, error));
+        report.figures().put("groups_live_on_standby", (long) live.size());
+        if (!live.isEmpty()) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "group_live_on_standby",
+                                    true,
+                                    "These groups have members on the standby, so the writer's offsets are not copied to them: "
+                                            + named(live) + ".",
+                                    "Give the standby's consumers a group ID of their own, or exclude these groups from the link."));
+        }
+        if (!shared.isEmpty()) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "share_group_unsupported",
+                                    false,
+                                    "Share groups are not supported, and these would start afresh after a flip: "
+                                            + named(shared) + ".",
+                                    "Use consumer groups, or reset these groups' offsets after a flip and exclude them from the link."));
+        }
+    }
+
+    private static String named(Set<String> groups) {
+        String first = groups.stream().limit(MAX_NAMED).collect(Collectors.joining(", "));
+        return groups.size() > MAX_NAMED ? first + " and " + (groups.size() - MAX_NAMED) + " more" : first;
+    }
+}

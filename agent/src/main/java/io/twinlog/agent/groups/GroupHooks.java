@@ -1,0 +1,86 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.groups.GroupMark;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+
+/** What the group coordinator's advice calls. Coordinators load only after the first metadata, so the broker exists. */
+public final class GroupHooks {
+    private GroupHooks() {}
+
+    public static void member(GroupCoordinatorShard shard, Object request) {
+        if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
+            gate().member(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0 ? null : Group.GroupType.CONSUMER);
+        } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
+            gate().member(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0 ? null : Group.GroupType.STREAMS);
+        } else if (request instanceof HeartbeatRequestData heartbeat) {
+            gate().member(shard, heartbeat.groupId(), null);
+        } else if (request instanceof JoinGroupRequestData join) {
+            gate().member(shard, join.groupId(), null);
+        } else if (request instanceof SyncGroupRequestData sync) {
+            gate().member(shard, sync.groupId(), null);
+        } else {
+            gate().member(shard, ((LeaveGroupRequestData) request).groupId(), null);
+        }
+    }
+
+    public static Admission beforeChange(
+            GroupCoordinatorShard shard, AuthorizableRequestContext client, Object request) {
+        Admission admission = new Admission();
+        if (request instanceof OffsetCommitRequestData commit) {
+            gate().commit(shard, client, CommitRequest.of(commit), admission);
+        } else if (request instanceof TxnOffsetCommitRequestData commit) {
+            gate().commit(shard, client, CommitRequest.of(commit), admission);
+        } else if (request instanceof OffsetDeleteRequestData deletion) {
+            gate().deletion(shard, deletion.groupId(), admission);
+        } else {
+            ((List<?>) request).forEach(group -> gate().deletion(shard, (String) group, admission));
+        }
+        return admission;
+    }
+
+    public static <T> CoordinatorResult<T, CoordinatorRecord> afterChange(
+            Admission admission, CoordinatorResult<T, CoordinatorRecord> result) {
+        return admission.applyTo(result);
+    }
+
+    public static void beforeFetch(GroupCoordinatorShard shard, String group) {
+        gate().beforeFetch(shard, group);
+    }
+
+    public static void afterFetch(GroupCoordinatorShard shard, OffsetFetchResponseGroup answer) {
+        gate().afterFetch(shard, answer);
+    }
+
+    public static CoordinatorResult<Void, CoordinatorRecord> expiring(
+            GroupCoordinatorShard shard, CoordinatorResult<Void, CoordinatorRecord> result) {
+        return new CoordinatorResult<>(gate().mayExpire(shard, result.records()), result.isAtomic());
+    }
+
+    public static List<ListedGroup> listed(List<ListedGroup> groups) {
+        return groups.stream()
+                .filter(group -> !GroupMark.isReserved(group.groupId()))
+                .toList();
+    }
+
+    private static GroupGate gate() {
+        return Objects.requireNonNull(Broker.running()).service(Groups.class).gate();
+    }
+}

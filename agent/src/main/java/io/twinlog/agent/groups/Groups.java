@@ -1,0 +1,162 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps.Coordinated;
+import io.twinlog.core.call.Steps.FlushCommits;
+import io.twinlog.core.call.Steps.ReconcileGroups;
+import io.twinlog.core.call.Steps.SettleGroups;
+import io.twinlog.core.link.Link;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.NotCoordinatorException;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.TopicImage;
+
+/** Consumer groups in one broker: a {@link Keeper} for each link and coordinator, and the steps that the driver asks for. */
+public final class Groups implements Component {
+    private static final long STEP_WAIT_MILLIS = 3000;
+    private static final long RECONCILE_POLL_MILLIS = 10;
+
+    private final Broker broker;
+    private final GroupGate gate;
+    private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
+
+    private record Key(UUID link, int index) {}
+
+    public Groups(Broker broker) {
+        this.broker = broker;
+        Objects.requireNonNull(CoordinatorInternals.runtime(broker));
+        gate = new GroupGate(broker);
+        broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
+        broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
+        broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));
+        broker.health()
+                .register((link, report) ->
+                        GroupHealth.report(link, keepersOf(link).values(), report));
+    }
+
+    GroupGate gate() {
+        return gate;
+    }
+
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        TopicImage topic = view.image().topics().getTopic(Coordinator.TOPIC);
+        Set<Key> led = new HashSet<>();
+        for (Link link : topic == null ? List.<Link>of() : view.links()) {
+            Link before = previous.link(link.name());
+            boolean changed =
+                    !link.equals(before) || !Objects.equals(Shard.cuts(previous, link), Shard.cuts(view, link));
+            Objects.requireNonNull(topic).partitions().forEach((index, partition) -> {
+                if (partition.leader == broker.brokerId()) {
+                    Key key = new Key(link.spec().id(), index);
+                    led.add(key);
+                    if (changed || !keepers.containsKey(key)) {
+                        keepers.computeIfAbsent(key, same -> new Keeper(broker, link.spec(), index))
+                                .wake();
+                    }
+                }
+            });
+        }
+        keepers.forEach((key, keeper) -> {
+            if (!led.contains(key)) {
+                keeper.stop();
+            }
+        });
+        keepers.keySet().retainAll(led);
+    }
+
+    @Override
+    public void stop() {
+        keepers.values().forEach(Keeper::stop);
+    }
+
+    /** Commits are refused from this version on, so an empty write behind the earlier ones waits for them all. */
+    private Done flush(FlushCommits call) throws InterruptedException {
+        broker.awaitLink(call.link());
+        var writes = CoordinatorInternals.runtime(broker)
+                .scheduleWriteAllOperation(
+                        "twinlog-flush", shard -> new CoordinatorResult<>(List.<CoordinatorRecord>of(), Done.DONE));
+        for (CompletableFuture<Done> write : writes) {
+            try {
+                Futures.await(write);
+            } catch (NotCoordinatorException | CoordinatorLoadInProgressException e) {
+                // It acknowledges nothing, and its log has all that its predecessor did.
+                continue;
+            } catch (ApiException e) {
+                throw new NoAnswer("offset commits are not replicated yet: " + e.getMessage());
+            }
+        }
+        return Done.DONE;
+    }
+
+    private Coordinated settle(SettleGroups call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        Map<Integer, CompletableFuture<Set<String>>> answers = new HashMap<>();
+        keepersOf(link).forEach((index, keeper) -> answers.put(index, keeper.settle(call.cuts())));
+        Futures.all(List.copyOf(answers.values()))
+                .completeOnTimeout(List.of(), STEP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+        Set<Integer> done = new TreeSet<>();
+        Set<String> rewound = new TreeSet<>();
+        answers.forEach((index, answer) -> {
+            if (answer.isDone()) {
+                done.add(index);
+                rewound.addAll(answer.join());
+            }
+        });
+        return new Coordinated(done, total(), List.copyOf(rewound));
+    }
+
+    private Coordinated reconcile(ReconcileGroups call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STEP_WAIT_MILLIS);
+        while (true) {
+            Map<Integer, Keeper> led = keepersOf(link);
+            boolean some = led.values().stream().anyMatch(keeper -> !keeper.follows(link.generation()));
+            if (!some || System.nanoTime() - deadline > 0) {
+                led.values().removeIf(keeper -> !keeper.follows(link.generation()));
+                return new Coordinated(new TreeSet<>(led.keySet()), total(), List.of());
+            }
+            Thread.sleep(RECONCILE_POLL_MILLIS);
+        }
+    }
+
+    private int total() {
+        TopicImage topic = broker.view().image().topics().getTopic(Coordinator.TOPIC);
+        if (topic == null) {
+            throw new NoAnswer(Coordinator.TOPIC + " does not exist yet");
+        }
+        return topic.partitions().size();
+    }
+
+    private Map<Integer, Keeper> keepersOf(Link link) {
+        Map<Integer, Keeper> led = new TreeMap<>();
+        keepers.forEach((key, keeper) -> {
+            if (key.link().equals(link.spec().id())) {
+                led.put(key.index(), keeper);
+            }
+        });
+        return led;
+    }
+}

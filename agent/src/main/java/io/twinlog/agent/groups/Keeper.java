@@ -1,0 +1,223 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Phase;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks after one link's groups in one coordinator that this broker leads: follows the writer, settles at a promotion,
+ * and then rests. It has a thread only while it has work.
+ */
+final class Keeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+    private static final long RETRY_MILLIS = 50;
+    private static final long MAX_RETRY_MILLIS = 400;
+
+    private final Broker broker;
+    private final int index;
+    private final Coordinator coordinator;
+    private final AtomicReference<@Nullable Order> order = new AtomicReference<>();
+    private volatile @Nullable Following following;
+    private volatile @Nullable String lastError;
+    private volatile boolean stopped;
+    private volatile Set<String> rewound = Set.of();
+    private @Nullable Opened opened;
+    private int settledGeneration = -1;
+    private boolean running;
+    private boolean woken;
+
+    /** The driver's request to settle. Its answer names the groups that had read lost records. */
+    private record Order(Cuts cuts, CompletableFuture<Set<String>> answer) {}
+
+    private record Opened(int generation, @Nullable Cuts cuts) {}
+
+    Keeper(Broker broker, LinkSpec link, int index) {
+        this.broker = broker;
+        this.index = index;
+        coordinator = new Coordinator(broker, link, index);
+    }
+
+    /** The link's state may have changed. */
+    synchronized void wake() {
+        woken = true;
+        notifyAll();
+        if (!running && !stopped) {
+            broker.threads().workers().execute(this::run);
+            running = true;
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    CompletableFuture<Set<String>> settle(Cuts cuts) {
+        Order next = new Order(cuts, new CompletableFuture<>());
+        Order current =
+                order.updateAndGet(waiting -> waiting != null && waiting.cuts().equals(cuts) ? waiting : next);
+        wake();
+        return Objects.requireNonNull(current).answer();
+    }
+
+    /** Whether the groups have been replaced by those of the writer of this generation. */
+    boolean follows(int generation) {
+        Following now = following;
+        return now != null && now.generation() == generation && now.currentNanos() != null;
+    }
+
+    @Nullable
+    Following following() {
+        return following;
+    }
+
+    @Nullable
+    String lastError() {
+        return lastError;
+    }
+
+    private void run() {
+        long retryMillis = RETRY_MILLIS;
+        boolean more = true;
+        while (goOn(more)) {
+            try {
+                more = step();
+                lastError = null;
+                retryMillis = RETRY_MILLIS;
+            } catch (RuntimeException e) {
+                failed(e);
+                more = true;
+                pause(retryMillis);
+                retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+            }
+        }
+    }
+
+    private synchronized boolean goOn(boolean more) {
+        running = !stopped && (more || woken);
+        woken = false;
+        return running;
+    }
+
+    private synchronized void pause(long millis) {
+        try {
+            if (!woken) {
+                wait(millis);
+            }
+        } catch (InterruptedException e) {
+            stop();
+        }
+    }
+
+    private void failed(RuntimeException failure) {
+        String message = Futures.message(failure);
+        if (!(failure instanceof NoAnswer || failure instanceof org.apache.kafka.common.errors.RetriableException)) {
+            // The ledger may lack part of a chunk.
+            following = null;
+            if (!message.equals(lastError) && !stopped) {
+                LOG.error("Could not keep the groups of {}-{}; trying again", Coordinator.TOPIC, index, failure);
+            }
+        }
+        lastError = message;
+    }
+
+    /** Returns whether there is more to do without being woken. */
+    private boolean step() {
+        LinkView view = broker.view();
+        Link link = coordinator.link(view);
+        if (link == null) {
+            return false;
+        }
+        if (link.phase().mirrors()) {
+            following(link, link.generation()).step(link);
+            return true;
+        }
+        if (link.phase().writerSide()) {
+            open(link, Shard.cuts(view, link));
+        }
+        Order ordered = order.get();
+        if (ordered != null) {
+            obey(link, ordered.cuts());
+            order.compareAndSet(ordered, null);
+            ordered.answer().complete(rewound);
+        }
+        return false;
+    }
+
+    private Following following(Link link, int generation) {
+        Following now = following;
+        if (now == null || now.generation() != generation) {
+            now = new Following(coordinator, new ShadowReader(broker, link.spec(), index), generation);
+            following = now;
+        }
+        return now;
+    }
+
+    private void obey(Link link, Cuts cuts) {
+        if (link.state().localBand() != cuts.generation()) {
+            return;
+        }
+        if (link.phase() == Phase.PROMOTING) {
+            settle(link, cuts);
+        } else {
+            clamp(cuts, false);
+        }
+    }
+
+    private void settle(Link link, Cuts cuts) {
+        rewound = new Settlement(
+                        coordinator, following(link, cuts.generation() - 1).reader(), cuts)
+                .run(link);
+        settledGeneration = cuts.generation();
+    }
+
+    /** On the writer: makes up for a settlement that this coordinator missed, and applies cuts that came late. */
+    private void open(Link link, @Nullable Cuts cuts) {
+        Opened wanted = new Opened(link.generation(), cuts);
+        if (wanted.equals(opened)) {
+            return;
+        }
+        boolean marked = coordinator.run((shard, records) -> {
+            GroupMark mark = shard.mark();
+            boolean present = mark != null && mark.writes(link.generation());
+            if (!present && cuts == null && shard.link().phase().writerSide()) {
+                records.add(shard.marking(new GroupMark(true, link.generation(), null)));
+            }
+            return present;
+        });
+        if (cuts != null) {
+            if (!marked) {
+                settle(link, cuts);
+            }
+            clamp(cuts, settledGeneration == cuts.generation());
+        }
+        settledGeneration = -1;
+        following = null;
+        opened = wanted;
+    }
+
+    private void clamp(Cuts cuts, boolean startSessions) {
+        coordinator.run((shard, records) -> {
+            if (shard.link().phase().writerSide() && shard.link().generation() == cuts.generation()) {
+                StoredOffsets.clampAll(shard, cuts, false, records);
+                if (startSessions) {
+                    shard.startSessions();
+                }
+            }
+            return Done.DONE;
+        });
+    }
+}

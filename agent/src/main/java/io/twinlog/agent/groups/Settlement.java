@@ -1,0 +1,132 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one coordinator's groups final at a promotion: offsets clamped to the cuts, then members, then the mark. Until
+ * the mark is written the coordinator serves none of them, so whoever finds it missing may simply do it all again.
+ */
+final class Settlement {
+    private static final Logger LOG = LoggerFactory.getLogger(Settlement.class);
+    private static final long HIGH_WATERMARK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Duration SHORT_POLL = Duration.ofMillis(50);
+
+    private final Coordinator coordinator;
+    private final ShadowReader reader;
+    private final Cuts cuts;
+
+    Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts) {
+        this.coordinator = coordinator;
+        this.reader = reader;
+        this.cuts = cuts;
+    }
+
+    /** Returns the groups that had read lost records. */
+    Set<String> run(Link link) {
+        readToEnd(link);
+        Set<String> rewound = new TreeSet<>();
+        if (reader.describes(cuts.generation() - 1)) {
+            Map<String, WriterGroup<CoordinatorRecord>> groups =
+                    reader.ledger().copy(reader.ledger().names());
+            rewound = coordinator.run(unlessOpen(Set.of(), (shard, records) -> writeOffsets(shard, groups, records)));
+            installMembers(groups);
+        } else {
+            LOG.warn(
+                    "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
+                    link.name());
+        }
+        GroupMark mark = GroupMark.settled(cuts, reader.mark(), System.currentTimeMillis());
+        coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
+            StoredOffsets.clampAll(shard, cuts, true, records);
+            shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
+            records.add(shard.marking(mark));
+            shard.startSessions();
+            return Done.DONE;
+        }));
+        return rewound;
+    }
+
+    private void readToEnd(Link link) {
+        long deadline = System.nanoTime() + HIGH_WATERMARK_WAIT_NANOS;
+        boolean atEnd = reader.read(link, Duration.ZERO);
+        while (!atEnd || (reader.isShortOfPoint(link) && deadline - System.nanoTime() > 0)) {
+            atEnd = reader.read(link, SHORT_POLL);
+        }
+    }
+
+    private Set<String> writeOffsets(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        Set<String> rewound = new TreeSet<>();
+        Map<String, WriterGroup<CoordinatorRecord>> clamped = new HashMap<>();
+        groups.forEach((name, group) -> {
+            if (shard.covers(name)) {
+                WriterGroup.Cut<CoordinatorRecord> cut = group.cut(cuts, shard::covers, shard::partition);
+                clamped.put(name, cut.kept());
+                if (cut.readLostRecords()) {
+                    rewound.add(name);
+                }
+            }
+        });
+        Copies.replaceAll(shard, clamped, records);
+        return rewound;
+    }
+
+    /** Each group is one atomic write, so that none is ever left with half of its members. */
+    private void installMembers(Map<String, WriterGroup<CoordinatorRecord>> groups) {
+        Map<String, CompletableFuture<Done>> writes = new HashMap<>();
+        groups.forEach((name, group) -> {
+            if (!group.membership().isEmpty() && group.keepsMembers(cuts.lossy())) {
+                writes.put(name, install(name, group));
+            }
+        });
+        writes.forEach((name, write) -> {
+            try {
+                // One group that Kafka rejects fails all in its batch, so each gets a second try by itself.
+                if (write.handle((done, failure) -> failure != null).join()) {
+                    Futures.await(install(name, Objects.requireNonNull(groups.get(name))));
+                }
+            } catch (IllegalStateException | org.apache.kafka.common.errors.RecordTooLargeException e) {
+                LOG.warn("The members of group {} could not be carried over, and will rejoin", name, e);
+            }
+        });
+    }
+
+    private CompletableFuture<Done> install(String name, WriterGroup<CoordinatorRecord> group) {
+        return coordinator.submit(true, unlessOpen(Done.DONE, (shard, records) -> {
+            if (shard.covers(name) && !shard.isLive(name)) {
+                shard.remove(name, records);
+                records.addAll(group.membership());
+            }
+            return Done.DONE;
+        }));
+    }
+
+    /** Once clients may have committed, the old writer's state must not land on top. */
+    private <T> Coordinator.Operation<T> unlessOpen(T nothing, Coordinator.Operation<T> operation) {
+        return (shard, records) -> {
+            if (shard.link().phase().mirrors() || shard.link().state().localBand() != cuts.generation()) {
+                throw new NoAnswer("the link has moved past generation " + cuts.generation());
+            }
+            return shard.access() == GroupAccess.CLOSED ? operation.run(shard, records) : nothing;
+        };
+    }
+}

@@ -1,0 +1,138 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.records.LogTail;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupLedger;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Shadow;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a ledger of the writer's groups up to date from one partition of the offsets shadow. For one thread. */
+final class ShadowReader {
+    private final Broker broker;
+    private final PartitionId inPoint;
+    private final LogTail tail;
+    private final String marks;
+    private final Set<String> shareGroups = ConcurrentHashMap.newKeySet();
+    private GroupLedger<CoordinatorRecord> ledger = new GroupLedger<>();
+    private long nextOffset;
+    private boolean reachedEnd;
+
+    ShadowReader(Broker broker, LinkSpec link, int index) {
+        this.broker = broker;
+        inPoint = new PartitionId(Shadow.OFFSETS.pointId(), index);
+        tail = new LogTail(broker, Shadow.OFFSETS.topic(link), index);
+        marks = GroupMark.group(link);
+    }
+
+    /** Reads the next chunk, and returns whether that was all there is. A truncated shadow begins a new ledger. */
+    boolean read(Link link, Duration wait) {
+        LogTail.Chunk chunk = tail.next(reachedEnd ? wait : Duration.ZERO);
+        if (chunk.restarted()) {
+            ledger = new GroupLedger<>();
+            shareGroups.clear();
+            reachedEnd = false;
+        }
+        chunk.batches().forEach(this::apply);
+        nextOffset = chunk.nextOffset();
+        reachedEnd |= chunk.atEnd();
+        ledger.release(marker -> covers(link, marker));
+        return chunk.atEnd();
+    }
+
+    GroupLedger<CoordinatorRecord> ledger() {
+        return ledger;
+    }
+
+    /** The mark of the writer's coordinator. */
+    @Nullable
+    GroupMark mark() {
+        return GroupMark.of(ledger.offset(marks, GroupMark.SLOT));
+    }
+
+    /** Until the writer's mark of this generation has been read, the ledger holds what that cluster had long ago. */
+    boolean describes(int generation) {
+        GroupMark mark = mark();
+        return reachedEnd && mark != null && mark.writes(generation);
+    }
+
+    /** True while a new leader of the shadow has yet to learn its high watermark. */
+    boolean isShortOfPoint(Link link) {
+        return covers(link, new Position(nextOffset, 0));
+    }
+
+    Set<String> shareGroups() {
+        return shareGroups;
+    }
+
+    private boolean covers(Link link, Position batch) {
+        return broker.service(Coverage.class).covers(link, inPoint, batch.offset(), batch.leaderEpoch());
+    }
+
+    private void apply(RecordBatch batch) {
+        for (Record record : batch) {
+            if (batch.isControlBatch()) {
+                ControlRecordType type = ControlRecordType.parse(record.key());
+                ledger.endTransaction(
+                        batch.producerId(),
+                        type == ControlRecordType.COMMIT,
+                        new Position(record.offset(), batch.partitionLeaderEpoch()));
+            } else {
+                CoordinatorRecord decoded = GroupRecords.decode(record);
+                if (decoded != null) {
+                    apply(batch, record.offset(), decoded);
+                }
+            }
+        }
+    }
+
+    private void apply(RecordBatch batch, long logOffset, CoordinatorRecord record) {
+        if (record.key() instanceof OffsetCommitKey key) {
+            applyOffset(batch, logOffset, key, record.value());
+        } else if (!GroupRecords.isShare(record)) {
+            ledger.membership(
+                    GroupRecords.groupOf(record),
+                    record.key(),
+                    record.value() == null ? null : GroupRecords.portable(record));
+        } else if (record.key().apiKey() == CoordinatorRecordType.SHARE_GROUP_METADATA.id()) {
+            if (record.value() == null) {
+                shareGroups.remove(GroupRecords.groupOf(record));
+            } else {
+                shareGroups.add(GroupRecords.groupOf(record));
+            }
+        }
+    }
+
+    private void applyOffset(
+            RecordBatch batch, long logOffset, OffsetCommitKey key, @Nullable ApiMessageAndVersion value) {
+        Slot slot = GroupRecords.slot(key);
+        if (value == null) {
+            ledger.delete(key.group(), slot);
+            return;
+        }
+        Commit commit = GroupRecords.commit((OffsetCommitValue) value.message());
+        if (batch.isTransactional()) {
+            ledger.commitInTransaction(batch.producerId(), key.group(), slot, commit, logOffset);
+        } else {
+            ledger.commit(key.group(), slot, commit, logOffset);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import org.apache.kafka.coordinator.group.OffsetAndMetadata;
+import org.apache.kafka.coordinator.group.OffsetMetadataManager;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One link's groups in one partition of the local group coordinator. It is valid only inside one operation of that
+ * coordinator, where nothing else runs: so each check and the write that follows it are one step.
+ */
+final class Shard {
+    /** Names, among the marks, a group that has committed on the standby. */
+    private static final String LOCAL = "local:";
+
+    private final GroupCoordinatorShard shard;
+    private final GroupMetadataManager groups;
+    private final OffsetMetadataManager offsets;
+    private final LinkView view;
+    private final Link link;
+    private final String marks;
+
+    Shard(GroupCoordinatorShard shard, LinkView view, Link link) {
+        this.shard = shard;
+        this.groups = CoordinatorInternals.groups(shard);
+        this.offsets = CoordinatorInternals.offsets(shard);
+        this.view = view;
+        this.link = link;
+        this.marks = GroupMark.group(link.spec());
+    }
+
+    Link link() {
+        return link;
+    }
+
+    /** The cuts that began this generation; null if this cluster was not promoted to write it. */
+    static @Nullable Cuts cuts(LinkView view, Link link) {
+        return view.attachment(link.name(), Cuts.KEY, Cuts.class)
+                .filter(cuts -> link.phase().writerSide() && cuts.generation() == link.generation())
+                .orElse(null);
+    }
+
+    @Nullable
+    Cuts cuts() {
+        return cuts(view, link);
+    }
+
+    GroupAccess access() {
+        return GroupAccess.of(link, cuts() != null, mark());
+    }
+
+    @Nullable
+    GroupMark mark() {
+        return GroupMark.of(offset(marks, GroupMark.SLOT));
+    }
+
+    CoordinatorRecord marking(GroupMark mark) {
+        return GroupRecords.offset(marks, GroupMark.SLOT, mark.toCommit(System.currentTimeMillis()));
+    }
+
+    boolean covers(String group) {
+        return !GroupMark.isReserved(group) && link.spec().coversGroup(group);
+    }
+
+    boolean covers(Slot slot) {
+        return link.spec().coversTopic(slot.topic());
+    }
+
+    List<String> names() {
+        return groups.groupIds().stream().filter(this::covers).toList();
+    }
+
+    @Nullable
+    Group group(String name) {
+        return groups.groupIds().contains(name) ? groups.group(name) : null;
+    }
+
+    /** The standby holds no mirrored members, so any that it has have joined here. A share group is never touched. */
+    boolean isLive(String name) {
+        Group group = group(name);
+        return group != null && (!group.isEmpty() || group.type() == Group.GroupType.SHARE);
+    }
+
+    /** Whether the group's offsets were committed on the standby rather than copied. */
+    boolean isLocal(String group) {
+        return offset(marks, localSlot(group)) != null;
+    }
+
+    boolean isCopy(String group) {
+        return !isLocal(group) && slots(group).stream().anyMatch(this::covers);
+    }
+
+    List<String> localGroups() {
+        return slots(marks).stream()
+                .map(Slot::topic)
+                .filter(name -> name.startsWith(LOCAL))
+                .map(name -> name.substring(LOCAL.length()))
+                .toList();
+    }
+
+    CoordinatorRecord markingLocal(String group) {
+        return GroupRecords.offset(
+                marks,
+                localSlot(group),
+                new Commit(new Position(0, -1), "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID));
+    }
+
+    CoordinatorRecord unmarkingLocal(String group) {
+        return GroupRecords.deletion(marks, localSlot(group));
+    }
+
+    private static Slot localSlot(String group) {
+        return new Slot(LOCAL + group, 0);
+    }
+
+    /** Where the group has an offset, committed or in an open transaction. */
+    List<Slot> slots(String group) {
+        List<CoordinatorRecord> unused = new ArrayList<>();
+        // Despite its name this only lists the tombstones that would do it.
+        offsets.deleteAllOffsets(group, unused);
+        return unused.stream()
+                .map(record -> GroupRecords.slot((OffsetCommitKey) record.key()))
+                .toList();
+    }
+
+    @Nullable
+    Commit offset(String group, Slot slot) {
+        OffsetAndMetadata stored = CoordinatorInternals.offset(offsets, group, slot);
+        return stored == null ? null : GroupRecords.commit(stored);
+    }
+
+    boolean inTransaction(String group, Slot slot) {
+        return CoordinatorInternals.inTransaction(offsets, group, slot);
+    }
+
+    boolean precedesMark(String group, Slot slot) {
+        OffsetAndMetadata stored = CoordinatorInternals.offset(offsets, group, slot);
+        OffsetAndMetadata mark = CoordinatorInternals.offset(offsets, marks, GroupMark.SLOT);
+        return stored != null && mark != null && stored.recordOffset < mark.recordOffset;
+    }
+
+    /** Null if this cluster has no such topic, or has another than the one with that ID. */
+    @Nullable
+    PartitionId partition(Slot slot, UUID topicId) {
+        TopicImage topic = view.image().topics().getTopic(slot.topic());
+        if (topic == null) {
+            return null;
+        }
+        UUID id = LinkView.id(topic.id());
+        return topicId.equals(Commit.NO_TOPIC_ID) || topicId.equals(id) ? new PartitionId(id, slot.partition()) : null;
+    }
+
+    /** Removes a group and its members, but not its offsets. */
+    void remove(String name, List<CoordinatorRecord> records) {
+        Group group = group(name);
+        if (group instanceof ClassicGroup classic) {
+            // A request that waits for a rebalance would hold its connection until it timed out.
+            classic.completeAllJoinFutures(Errors.NOT_COORDINATOR);
+            var moved = new SyncGroupResponseData().setErrorCode(Errors.NOT_COORDINATOR.code());
+            classic.allMembers().forEach(member -> classic.completeSyncFuture(member, moved));
+            CoordinatorInternals.timer(shard).cancel("join-" + name);
+            CoordinatorInternals.timer(shard).cancel("sync-" + name);
+        }
+        if (group != null) {
+            groups.createGroupTombstoneRecordsAndCancelTimers(group, records);
+        }
+    }
+
+    /** Gives each member a whole session from now, as Kafka does when a coordinator has loaded. */
+    void startSessions() {
+        groups.onLoaded();
+    }
+}

@@ -1,0 +1,65 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.CommitLimit;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.PartitionId;
+import java.util.List;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+
+/** Holds the offsets that a promoted coordinator already has to the cuts, some of which may be made only later. */
+final class StoredOffsets {
+    private StoredOffsets() {}
+
+    /** @param allAreOld whether no client has committed in this generation yet */
+    static void clampAll(Shard shard, Cuts cuts, boolean allAreOld, List<CoordinatorRecord> records) {
+        for (String group : shard.names()) {
+            for (Slot slot : shard.slots(group)) {
+                Commit commit = shard.offset(group, slot);
+                if (commit != null
+                        && limit(shard, cuts, allAreOld, group, slot) instanceof CommitLimit.At at
+                        && commit.offset() > at.end().offset()) {
+                    records.add(GroupRecords.offset(group, slot, commit.at(at.end())));
+                }
+            }
+        }
+    }
+
+    /** A late cut opens its partition before {@link #clampAll} has run, so answers are clamped too. */
+    static void clampAnswer(Shard shard, Cuts cuts, OffsetFetchResponseGroup answer) {
+        for (var topic : answer.topics()) {
+            for (var partition : topic.partitions()) {
+                CommitLimit limit =
+                        limit(shard, cuts, false, answer.groupId(), new Slot(topic.name(), partition.partitionIndex()));
+                if (limit instanceof CommitLimit.Pending) {
+                    partition
+                            .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code())
+                            .setCommittedOffset(-1)
+                            .setCommittedLeaderEpoch(-1);
+                } else if (limit instanceof CommitLimit.At at
+                        && partition.committedOffset() > at.end().offset()) {
+                    partition
+                            .setCommittedOffset(at.end().offset())
+                            .setCommittedLeaderEpoch(at.end().leaderEpoch());
+                }
+            }
+        }
+    }
+
+    private static CommitLimit limit(Shard shard, Cuts cuts, boolean old, String group, Slot slot) {
+        Commit commit = shard.offset(group, slot);
+        PartitionId partition = commit == null ? null : shard.partition(slot, commit.topicId());
+        if (commit == null || partition == null) {
+            return new CommitLimit.None();
+        }
+        boolean readEarlier = old
+                || (commit.hasEpoch()
+                        ? EpochBands.bandOf(commit.position().leaderEpoch()) < cuts.generation()
+                        : shard.precedesMark(group, slot));
+        return readEarlier ? CommitLimit.of(cuts, partition, cuts.generation() - 1) : new CommitLimit.None();
+    }
+}

@@ -1,0 +1,132 @@
+package io.twinlog.core.groups;
+
+import io.twinlog.core.link.Position;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writer's groups, rebuilt from one partition of its offsets log.
+ *
+ * <p>A transactional offset is <em>open</em> until its marker, then <em>decided</em>, and counts only once the recovery
+ * point covers that marker. Plain commits do not wait behind it. As in Kafka, of two commits the one written later
+ * wins, wherever the marker lies.
+ *
+ * @param <R> a membership record, which the ledger does not look into
+ */
+public final class GroupLedger<R> {
+    private record Key(String group, Slot slot) {}
+
+    private record Written(Commit commit, long logOffset, boolean transactional) {}
+
+    /** @param marker the marker's own offset and epoch */
+    private record Decided(Position marker, Map<Key, Written> offsets) {}
+
+    private final Map<String, Map<Slot, Written>> offsets = new HashMap<>();
+    private final Map<String, Map<Object, R>> membership = new HashMap<>();
+    private final Map<Long, Map<Key, Written>> open = new HashMap<>();
+    private final Deque<Decided> decided = new ArrayDeque<>();
+    private Set<String> changed = new HashSet<>();
+
+    public void commit(String group, Slot slot, Commit commit, long logOffset) {
+        put(new Key(group, slot), new Written(commit, logOffset, false));
+    }
+
+    public void commitInTransaction(long producerId, String group, Slot slot, Commit commit, long logOffset) {
+        open.computeIfAbsent(producerId, id -> new HashMap<>())
+                .put(new Key(group, slot), new Written(commit, logOffset, true));
+    }
+
+    public void endTransaction(long producerId, boolean committed, Position marker) {
+        Map<Key, Written> written = open.remove(producerId);
+        if (written != null && committed) {
+            decided.add(new Decided(marker, written));
+        }
+    }
+
+    /** Deletes an offset, and with it those that transactions wrote before. */
+    public void delete(String group, Slot slot) {
+        Key key = new Key(group, slot);
+        open.values().forEach(written -> written.remove(key));
+        decided.forEach(transaction -> transaction.offsets().remove(key));
+        remove(offsets, group, slot);
+        changed.add(group);
+    }
+
+    /** @param value null for a tombstone */
+    public void membership(String group, Object key, @Nullable R value) {
+        remove(membership, group, key);
+        if (value != null) {
+            membership.computeIfAbsent(group, name -> new LinkedHashMap<>()).put(key, value);
+        }
+    }
+
+    /** Lets the decided transactions count, up to the first whose marker is not covered. */
+    public void release(Predicate<Position> covered) {
+        while (!decided.isEmpty() && covered.test(decided.peek().marker())) {
+            decided.remove().offsets().forEach(this::put);
+        }
+    }
+
+    /** The groups whose offsets have changed since the last call. */
+    public Set<String> takeChanged() {
+        Set<String> taken = changed;
+        changed = new HashSet<>();
+        return taken;
+    }
+
+    public boolean has(String group) {
+        return offsets.containsKey(group) || membership.containsKey(group);
+    }
+
+    public Set<String> names() {
+        Set<String> names = new HashSet<>(offsets.keySet());
+        names.addAll(membership.keySet());
+        return names;
+    }
+
+    public @Nullable Commit offset(String group, Slot slot) {
+        Written written = offsets.getOrDefault(group, Map.of()).get(slot);
+        return written == null ? null : written.commit();
+    }
+
+    /** Copies of the named groups, which later records do not change. A group that the writer lacks is empty. */
+    public Map<String, WriterGroup<R>> copy(Set<String> names) {
+        Set<String> inTransaction = new HashSet<>();
+        open.values().forEach(written -> written.keySet().forEach(key -> inTransaction.add(key.group())));
+        decided.forEach(each -> each.offsets().keySet().forEach(key -> inTransaction.add(key.group())));
+        Map<String, WriterGroup<R>> groups = new HashMap<>();
+        names.forEach(name -> groups.put(name, copy(name, inTransaction.contains(name))));
+        return groups;
+    }
+
+    private WriterGroup<R> copy(String group, boolean inTransaction) {
+        Map<Slot, Written> written = offsets.getOrDefault(group, Map.of());
+        Map<Slot, Commit> commits = new HashMap<>();
+        written.forEach((slot, each) -> commits.put(slot, each.commit()));
+        return new WriterGroup<>(
+                commits,
+                inTransaction || written.values().stream().anyMatch(Written::transactional),
+                List.copyOf(membership.getOrDefault(group, Map.of()).values()));
+    }
+
+    private void put(Key key, Written written) {
+        offsets.computeIfAbsent(key.group(), name -> new HashMap<>())
+                .merge(key.slot(), written, (old, next) -> next.logOffset() > old.logOffset() ? next : old);
+        changed.add(key.group());
+    }
+
+    private static <K, V> void remove(Map<String, Map<K, V>> groups, String group, K key) {
+        Map<K, V> entries = groups.get(group);
+        if (entries != null && entries.remove(key) != null && entries.isEmpty()) {
+            groups.remove(group);
+        }
+    }
+}

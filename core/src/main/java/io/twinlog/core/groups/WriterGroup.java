@@ -1,0 +1,67 @@
+package io.twinlog.core.groups;
+
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group as the writer has it, at one moment.
+ *
+ * @param transactional whether it commits offsets in transactions
+ * @param membership the latest record of each membership key, in log order
+ */
+public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, List<R> membership) {
+    /** What a promotion keeps of a group. */
+    public record Cut<R>(WriterGroup<R> kept, boolean readLostRecords) {}
+
+    /** Finds the local partition that an offset was committed for. */
+    public interface Partitions {
+        @Nullable
+        PartitionId find(Slot slot, UUID topicId);
+    }
+
+    /**
+     * Clamps the offsets on the link's topics. One on a partition that never arrived is dropped, or it would skip
+     * records if that partition were made again. One on a pending partition waits for its cut.
+     */
+    public Cut<R> cut(Cuts cuts, Predicate<Slot> linked, Partitions partitions) {
+        Map<Slot, Commit> kept = new HashMap<>();
+        boolean readLost = false;
+        for (Map.Entry<Slot, Commit> entry : offsets.entrySet()) {
+            if (!linked.test(entry.getKey())) {
+                continue;
+            }
+            Commit commit = entry.getValue();
+            PartitionId partition = partitions.find(entry.getKey(), commit.topicId());
+            Position end = partition == null ? null : cuts.positions().get(partition);
+            if (partition != null && cuts.pending().contains(partition)) {
+                kept.put(entry.getKey(), commit);
+            } else if (end == null) {
+                readLost |= commit.offset() > 0;
+            } else {
+                kept.put(entry.getKey(), commit.at(CommitLimit.clamp(commit.position(), end)));
+                readLost |= commit.offset() > end.offset();
+            }
+        }
+        return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost);
+    }
+
+    public boolean exists() {
+        return !offsets.isEmpty() || !membership.isEmpty();
+    }
+
+    /**
+     * Whether its members may go on after a promotion as if nothing had happened. Once records may be lost, that is safe
+     * only for members whose stale commits show it by their epoch. A transactional group must also go back to its
+     * committed offsets, since outputs that it saw committed may be gone while their inputs survived.
+     */
+    public boolean keepsMembers(boolean lossy) {
+        return !lossy || (!transactional && offsets.values().stream().anyMatch(Commit::hasEpoch));
+    }
+}
