@@ -44,6 +44,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             WitnessCommand.class,
             SandboxCommands.class,
             CheckKafkaCommand.class,
+            DemoCommand.class,
+            DrillCommand.class,
             CompletionCommand.class,
         })
 public final class Twinlog {

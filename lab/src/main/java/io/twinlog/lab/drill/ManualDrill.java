@@ -1,0 +1,114 @@
+package io.twinlog.lab.drill;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.lab.drill.check.Checker;
+import io.twinlog.lab.drill.check.Verdict;
+import io.twinlog.lab.drill.load.Bootstraps;
+import io.twinlog.lab.drill.load.Load;
+import io.twinlog.lab.drill.load.Shard;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Profile;
+import io.twinlog.lab.drill.plan.Step;
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.RecordingFiles;
+import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Flip;
+import io.twinlog.lab.drill.record.Timeline.Rejoin;
+import io.twinlog.lab.sandbox.CommandRun;
+import io.twinlog.lab.sandbox.Installation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The parts of a drill as separate steps, for clusters on other machines. Whoever runs them causes
+ * the faults. All machines need the same profile, and clocks that agree within a few milliseconds.
+ */
+public final class ManualDrill {
+    private final Layout layout;
+    private final Workspace workspace;
+
+    public ManualDrill(Profile profile, Path dir) {
+        layout = new Layout(profile);
+        workspace = new Workspace(dir);
+    }
+
+    /** Runs one shard of the load, with probes after the steady part, and then reads to the end. */
+    public void load(Bootstraps addresses, Shard shard, long seed, Duration length, Consumer<String> narrator)
+            throws IOException, InterruptedException {
+        Drill.requireEmpty(workspace.shard(shard));
+        try (Load load = new Load(layout, addresses, shard, seed, workspace.shard(shard))) {
+            load.start();
+            TimeUnit.SECONDS.sleep(layout.profile().warmupS());
+            long startUs = Clock.nowUs();
+            narrator.accept("The load is running.");
+            TimeUnit.SECONDS.sleep(Math.min(layout.profile().steadyS(), length.toSeconds()));
+            load.probe(true);
+            narrator.accept("Probes are running: flips can be timed from now on.");
+            Clock.sleepUntil(startUs + length.toNanos() / 1_000);
+            long endUs = Clock.nowUs();
+            narrator.accept("Stopping the load and reading both clusters to the end.");
+            load.finish();
+            workspace.saveSpan(shard, startUs, endUs);
+        }
+    }
+
+    /**
+     * Gives one command to the cluster that is not writing, and adds its report to the timeline.
+     *
+     * @param flags for the command, such as {@code --command-config}
+     * @return how long the command took, in seconds
+     */
+    public double flip(Step step, Bootstraps addresses, List<String> flags) {
+        Operator operator = new Operator(
+                layout,
+                workspace,
+                (site, arguments) -> CommandRun.of(
+                        Installation.find(),
+                        Stream.of(
+                                        List.of(arguments),
+                                        flags,
+                                        List.of("--json", "--bootstrap-server", addresses.direct(site)))
+                                .flatMap(List::stream)
+                                .toList()));
+        if (step == Step.FAULT || step == Step.UNCLEAN_ELECTION) {
+            throw new Refusal(
+                    "'" + step + "' is not a flip; cause it yourself and note it with 'twinlog drill fault'.");
+        }
+        if (step != Step.REJOIN) {
+            Flip flip = operator.flip(step);
+            return Clock.seconds(flip.endUs() - flip.startUs());
+        }
+        Rejoin rejoin = operator.rejoin();
+        operator.exportQuarantine(rejoin.site());
+        return Clock.seconds(rejoin.endUs() - rejoin.startUs());
+    }
+
+    /** Notes a fault that has just ended, so that its time does not count as undisturbed. */
+    public void fault(String what, Duration length, Optional<Duration> sinceUncleanElection) {
+        long nowUs = Clock.nowUs();
+        Timeline done = workspace.operations();
+        List<Fault> faults = new ArrayList<>(done.faults());
+        faults.add(new Fault(
+                what,
+                nowUs - length.toNanos() / 1_000,
+                nowUs,
+                sinceUncleanElection
+                        .map(since -> nowUs - since.toNanos() / 1_000)
+                        .orElse(0L)));
+        workspace.saveTimeline(new Timeline(0, 0, done.flips(), done.rejoins(), faults, done.problems()));
+    }
+
+    public Report check(long seed, List<Path> nodeLogs) throws IOException {
+        Timeline timeline = workspace.timeline();
+        Verdict verdict = Checker.check(layout, timeline, new RecordingFiles(workspace.records()), nodeLogs);
+        return Report.of(layout.profile(), seed, timeline, verdict, workspace.dir());
+    }
+}

@@ -1,0 +1,208 @@
+package io.twinlog.lab.drill;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.store.Json;
+import io.twinlog.lab.drill.load.Payload;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.plan.Step;
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Recorder;
+import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Flip;
+import io.twinlog.lab.drill.record.Timeline.Rejoin;
+import io.twinlog.lab.drill.record.Timeline.Suffix;
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.CommandRun;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+
+/** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
+final class Operator {
+    private static final Duration LIMIT = Duration.ofMinutes(3);
+
+    /** Runs the command line against one cluster, with {@code --json}. */
+    interface Commands {
+        CommandRun run(Site site, String... arguments);
+    }
+
+    private final Layout layout;
+    private final Workspace workspace;
+    private final Commands commands;
+    private final List<Flip> flips;
+    private final List<Rejoin> rejoins;
+    private final List<Fault> faults;
+    private final List<String> problems;
+
+    Operator(Layout layout, Workspace workspace, Commands commands) {
+        this.layout = layout;
+        this.workspace = workspace;
+        this.commands = commands;
+        Timeline earlier = workspace.operations();
+        flips = new CopyOnWriteArrayList<>(earlier.flips());
+        rejoins = new CopyOnWriteArrayList<>(earlier.rejoins());
+        faults = new CopyOnWriteArrayList<>(earlier.faults());
+        problems = new CopyOnWriteArrayList<>(earlier.problems());
+    }
+
+    Site writer() {
+        return timeline().lastWriter();
+    }
+
+    void awaitPromotable() {
+        Site standby = writer().other();
+        Await.until(
+                LIMIT,
+                () -> commands.run(standby, "status").json().path("promotable").asBoolean(),
+                () -> standby + " did not become promotable: "
+                        + commands.run(standby, "status").json().path("problems"));
+    }
+
+    /** Makes the standby the writer. */
+    Flip flip(Step step) {
+        Site to = writer().other();
+        String command = step == Step.SWITCHOVER ? "switchover" : "failover";
+        long startUs = Clock.nowUs();
+        JsonNode report = order(to, command);
+        long endUs = Clock.nowUs();
+        JsonNode whole = report.path("pending").isEmpty() ? report : awaitWholeReport(to, command, report);
+        Map<Integer, Long> cuts = new HashMap<>();
+        Map<Integer, Set<Long>> aborted = new HashMap<>();
+        eachPartition(
+                whole.path("partitions"),
+                (number, entry) -> cuts.put(number, entry.required("cut_offset").asLong()));
+        eachPartition(
+                whole.path("aborted_transactions"),
+                (number, entry) -> aborted.computeIfAbsent(number, n -> new HashSet<>())
+                        .add(entry.required("first_offset").asLong()));
+        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted);
+        flips.add(flip);
+        save(command, whole);
+        return flip;
+    }
+
+    Rejoin rejoin() {
+        Site site = writer().other();
+        long startUs = Clock.nowUs();
+        JsonNode report = order(site, "rejoin");
+        Map<Integer, Suffix> suffixes = new HashMap<>();
+        eachPartition(
+                report.path("partitions"),
+                (number, entry) -> suffixes.put(
+                        number,
+                        new Suffix(
+                                entry.required("suffix_start").asLong(),
+                                entry.required("suffix_end").asLong())));
+        Rejoin rejoin = new Rejoin(site, startUs, Clock.nowUs(), suffixes);
+        rejoins.add(rejoin);
+        save("rejoin", report);
+        return rejoin;
+    }
+
+    /** Records what a cluster's quarantine holds, in place of any earlier export. */
+    void exportQuarantine(Site site) {
+        String lines = commands.run(site, "quarantine", "export").orThrow().stdout();
+        try (Recorder recorder = new Recorder(workspace.quarantine(site));
+                MappingIterator<JsonNode> records =
+                        Json.TEXT.readerFor(JsonNode.class).readValues(lines)) {
+            eachPartition(() -> records, (number, entry) -> {
+                ByteBuffer value = ByteBuffer.wrap(
+                        Base64.getDecoder().decode(entry.path("value").asText("")));
+                recorder.accept(Payload.read(
+                        number,
+                        Role.QUARANTINE.at(site),
+                        entry.required("offset").asLong(),
+                        -1,
+                        value));
+            });
+        } catch (IOException e) {
+            throw new Refusal("The quarantine export of " + site + " could not be recorded (" + e + ").");
+        }
+    }
+
+    void verify() {
+        CommandRun run = commands.run(writer().other(), "verify");
+        if (run.exitCode() != 0) {
+            problem("verify found a difference or failed: " + run.stderr().strip() + " "
+                    + run.stdout().substring(0, Math.min(500, run.stdout().length())));
+        }
+    }
+
+    void fault(Fault fault) {
+        faults.add(fault);
+        saveTimeline();
+    }
+
+    void problem(String problem) {
+        problems.add(problem);
+        saveTimeline();
+    }
+
+    /** A command must succeed at once, unless faults are striking it; then it is repeated. */
+    private JsonNode order(Site site, String command) {
+        long untilUs = Clock.nowUs() + (layout.profile().faultsInFlips() ? LIMIT.toNanos() / 1_000 : 0);
+        CommandRun run = commands.run(site, command);
+        while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
+            run = commands.run(site, command);
+        }
+        if (run.exitCode() != 0) {
+            throw new Refusal(
+                    command + " on " + site + " failed: " + run.stderr().strip());
+        }
+        return run.json();
+    }
+
+    /** Partitions that stayed closed get their cuts later, and the history then has them. */
+    private JsonNode awaitWholeReport(Site site, String command, JsonNode first) {
+        AtomicReference<JsonNode> latest = new AtomicReference<>(first);
+        Await.within(LIMIT, () -> {
+            commands.run(site, "history").json().findValues("report").stream()
+                    .filter(report -> report.path("kind").asText().equalsIgnoreCase(command)
+                            && report.path("generation").equals(first.path("generation")))
+                    .forEach(latest::set);
+            return Objects.requireNonNull(latest.get()).path("pending").isEmpty();
+        });
+        return Objects.requireNonNull(latest.get());
+    }
+
+    private void eachPartition(Iterable<JsonNode> entries, BiConsumer<Integer, JsonNode> action) {
+        for (JsonNode entry : entries) {
+            if (layout.has(entry.required("topic").asText())) {
+                action.accept(
+                        layout.number(
+                                entry.required("topic").asText(),
+                                entry.required("partition").asInt()),
+                        entry);
+            }
+        }
+    }
+
+    private void save(String command, JsonNode report) {
+        workspace.save(
+                workspace.dir().resolve("reports").resolve(flips.size() + "-" + command + ".json"), report.toString());
+        saveTimeline();
+    }
+
+    private synchronized void saveTimeline() {
+        workspace.saveTimeline(timeline());
+    }
+
+    private Timeline timeline() {
+        return new Timeline(0, 0, flips, rejoins, faults, problems);
+    }
+}

@@ -1,0 +1,78 @@
+package io.twinlog.lab.drill.check;
+
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Step;
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Recording;
+import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.record.Timeline.Rejoin;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks a recording against the promises. It knows nothing of how Twinlog works: only what clients
+ * sent and got back, and what the command line reported.
+ */
+public final class Checker {
+    private Checker() {}
+
+    public static Verdict check(Layout layout, Timeline timeline, Recording recording, List<Path> nodeLogs)
+            throws IOException {
+        Findings findings = new Findings();
+        Excuses excuses = new Excuses(timeline);
+        Evidence evidence = new Evidence(layout, timeline, excuses, recording.general(), findings);
+        FlipTimes flipTimes = new FlipTimes(evidence);
+        SteadyFigures steady = new SteadyFigures(evidence);
+        List<Check> checks = List.of(
+                new WriteCheck(evidence),
+                new CopyCheck(evidence),
+                new CutCheck(evidence),
+                new OneWriterCheck(evidence),
+                new GroupCheck(evidence),
+                new TransactionCheck(evidence),
+                new PipelineCheck(evidence),
+                flipTimes,
+                steady);
+        recording.forEachPartition(layout.profile().partitions(), (number, events) -> {
+            PartitionHistory partition = new PartitionHistory(evidence, number, events);
+            checks.forEach(check -> check.examine(partition));
+        });
+        checks.forEach(Check::conclude);
+        timeline.problems().forEach(problem -> findings.add(Rule.STEPS_DONE, problem));
+        evidence.general(Failed.class)
+                .filter(failure -> !excuses.tornNear(failure.atUs()))
+                .forEach(failure -> findings.add(
+                        Rule.NO_FATAL_ERROR,
+                        failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
+        for (Path log : nodeLogs) {
+            NodeLogs.unexplainedErrors(log).forEach(error -> findings.add(Rule.NO_UNEXPLAINED_ERROR, error));
+        }
+        List<FlipFigures> flips = flipTimes.figures();
+        Map<String, Number> figures = flipFigures(timeline, flips);
+        steady.addTo(figures);
+        return new Verdict(findings.violations(), figures, flips);
+    }
+
+    private static Map<String, Number> flipFigures(Timeline timeline, List<FlipFigures> flips) {
+        Map<String, Number> figures = new LinkedHashMap<>();
+        for (FlipFigures flip : flips) {
+            keepWorst(figures, flip.step().replace('-', '_') + "_s", flip.flipS());
+            if (flip.step().equals(Step.SWITCHOVER.toString())) {
+                keepWorst(figures, "switchover_write_gap_s", flip.writeGapS());
+            }
+            keepWorst(figures, "metadata_requests_per_client", flip.metadataRequests());
+        }
+        for (Rejoin rejoin : timeline.rejoins()) {
+            keepWorst(figures, "rejoin_s", Clock.seconds(rejoin.endUs() - rejoin.startUs()));
+        }
+        return figures;
+    }
+
+    private static void keepWorst(Map<String, Number> figures, String name, Number value) {
+        figures.merge(name, value, (a, b) -> a.doubleValue() >= b.doubleValue() ? a : b);
+    }
+}

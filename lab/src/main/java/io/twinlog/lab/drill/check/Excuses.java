@@ -1,0 +1,170 @@
+package io.twinlog.lab.drill.check;
+
+import static io.twinlog.lab.drill.record.Clock.SECOND_US;
+
+import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Read;
+import io.twinlog.lab.drill.record.Event.Sent;
+import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.record.Timeline.Flip;
+import io.twinlog.lab.drill.record.Timeline.Rejoin;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The only reasons for which the promises let something be lost: a failover, past its cut, and the
+ * writer's own unclean election. Every allowance that the checker makes is here.
+ */
+final class Excuses {
+    /** How long a reader may go on handing out records that it had already fetched. */
+    private static final long BUFFERED_US = 10 * SECOND_US;
+
+    /** Without faults, a commit this old has been mirrored: ten times the target. */
+    private static final long MIRRORED_US = 5 * SECOND_US;
+
+    /** How long clients may take to get over a fault once it is repaired. */
+    private static final long RECOVERY_US = 5 * SECOND_US;
+
+    /** Readers that trail the log by this much also feel an unclean election. */
+    private static final long TEAR_US = 15 * SECOND_US;
+
+    /** A stretch of time, both ends included. */
+    record Span(long startUs, long endUs) {
+        boolean overlaps(long fromUs, long untilUs) {
+            return fromUs <= endUs && untilUs >= startUs;
+        }
+    }
+
+    private final Timeline timeline;
+    private final List<Span> disturbances = new ArrayList<>();
+
+    Excuses(Timeline timeline) {
+        this.timeline = timeline;
+        Stream.of(
+                        timeline.faults().stream().map(f -> new Span(f.startUs(), f.endUs() + RECOVERY_US)),
+                        timeline.flips().stream().map(f -> new Span(f.startUs(), f.endUs() + RECOVERY_US)),
+                        timeline.rejoins().stream().map(r -> new Span(r.startUs(), r.endUs())))
+                .flatMap(spans -> spans)
+                .sorted(Comparator.comparingLong(Span::startUs))
+                .forEach(this::addDisturbance);
+    }
+
+    private void addDisturbance(Span span) {
+        int last = disturbances.size() - 1;
+        if (last >= 0 && span.startUs() <= disturbances.get(last).endUs()) {
+            Span joined = disturbances.get(last);
+            disturbances.set(last, new Span(joined.startUs(), Math.max(joined.endUs(), span.endUs())));
+        } else {
+            disturbances.add(span);
+        }
+    }
+
+    /** The failover that may have cut off a record which was acknowledged at this offset. */
+    Optional<Flip> cutOff(Sent sent) {
+        return failoversDuring(sent.sentUs(), sent.doneUs())
+                .filter(flip -> pastCut(flip, sent.partition(), sent.offset()))
+                .findFirst();
+    }
+
+    /** The failovers whose old writer could have served something between these times. */
+    Stream<Flip> failoversDuring(long fromUs, long untilUs) {
+        return timeline.flips().stream()
+                .filter(flip -> flip.failover() && fromUs < flip.endUs() && untilUs > reignStartUs(flip));
+    }
+
+    /** The failovers whose old writer could have given this reader a record that was then lost. */
+    Stream<Flip> failoversSeenBy(Read read) {
+        return timeline.flips().stream()
+                .filter(Flip::failover)
+                .filter(flip -> read.reader().site().orElse(flip.from()) == flip.from())
+                .filter(flip -> read.atUs() > reignStartUs(flip) && read.atUs() - BUFFERED_US < rejoinedUs(flip));
+    }
+
+    static boolean pastCut(Flip flip, int partition, long offset) {
+        // A missing cut is a violation of its own, and would only be repeated for every record.
+        return offset >= flip.cuts().getOrDefault(partition, 0L);
+    }
+
+    /** Whether a failover may have lost or clamped this commit before the record was read. */
+    boolean commitUndone(Committed commit, Read read) {
+        return timeline.flips().stream()
+                .filter(flip -> flip.failover() && flip.startUs() < read.atUs())
+                .anyMatch(flip -> pastCut(flip, read.partition(), read.offset())
+                        ? commit.sentUs() - BUFFERED_US < flip.endUs()
+                        : commit.sentUs() < flip.endUs() && commit.doneUs() > mirroredUntilUs(flip));
+    }
+
+    /** Whether an unclean election of the writer may have torn what happened between these times. */
+    boolean torn(long fromUs, long untilUs) {
+        return timeline.faults().stream()
+                .anyMatch(f -> f.unclean() && new Span(f.startUs(), f.endUs()).overlaps(fromUs, untilUs));
+    }
+
+    /** As {@link #torn}, for something that a reader did, which comes a while after the write. */
+    boolean tornNear(long atUs) {
+        return torn(atUs - TEAR_US, atUs + MIRRORED_US);
+    }
+
+    boolean calm(long fromUs, long untilUs) {
+        return fromUs >= timeline.startUs()
+                && untilUs <= timeline.endUs()
+                && disturbances.stream().noneMatch(span -> span.overlaps(fromUs, untilUs));
+    }
+
+    long calmUs() {
+        long calm = timeline.endUs() - timeline.startUs();
+        for (Span span : disturbances) {
+            calm -= Math.max(
+                    0, Math.min(span.endUs(), timeline.endUs()) - Math.max(span.startUs(), timeline.startUs()));
+        }
+        return calm;
+    }
+
+    Optional<Rejoin> rejoinAfter(Flip flip) {
+        return timeline.rejoins().stream()
+                .filter(rejoin -> rejoin.site() == flip.from() && rejoin.startUs() >= flip.endUs())
+                .findFirst();
+    }
+
+    /** The cluster that was last told to write. */
+    Site writerAt(long atUs) {
+        return timeline.flips().stream()
+                .filter(flip -> flip.startUs() <= atUs)
+                .map(Flip::to)
+                .reduce(Site.EAST, (first, second) -> second);
+    }
+
+    long nextFlipUs(Flip flip) {
+        return timeline.flips().stream()
+                .mapToLong(Flip::startUs)
+                .filter(us -> us > flip.startUs())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** The earliest time at which the cluster that this flip deposed could have been writing. */
+    private long reignStartUs(Flip flip) {
+        return timeline.flips().stream()
+                .mapToLong(Flip::startUs)
+                .filter(us -> us < flip.startUs())
+                .max()
+                .orElse(0);
+    }
+
+    private long rejoinedUs(Flip flip) {
+        return rejoinAfter(flip).map(Rejoin::endUs).orElse(Long.MAX_VALUE);
+    }
+
+    private long mirroredUntilUs(Flip flip) {
+        return disturbances.stream()
+                        .filter(span -> span.overlaps(flip.startUs(), flip.startUs()))
+                        .mapToLong(Span::startUs)
+                        .min()
+                        .orElse(flip.startUs())
+                - MIRRORED_US;
+    }
+}

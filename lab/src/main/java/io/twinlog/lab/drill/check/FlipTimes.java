@@ -1,0 +1,161 @@
+package io.twinlog.lab.drill.check;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Outcome;
+import io.twinlog.lab.drill.record.Event.Refreshed;
+import io.twinlog.lab.drill.record.Event.Sent;
+import io.twinlog.lab.drill.record.Timeline.Flip;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Times each flip from the clients' records, and requires that every client got across. */
+final class FlipTimes implements Check {
+    private static final long MINUTE_US = 60 * Clock.SECOND_US;
+
+    private static final class Tally {
+        final Map<Integer, Long> firstWriteUs = new ConcurrentHashMap<>();
+        final Map<Client, Long> firstReadUs = new ConcurrentHashMap<>();
+        final LongAccumulator gapUs = new LongAccumulator(Math::max, 0);
+        final LongAdder lost = new LongAdder();
+    }
+
+    private final Evidence evidence;
+    private final List<Tally> tallies;
+
+    FlipTimes(Evidence evidence) {
+        this.evidence = evidence;
+        this.tallies =
+                evidence.timeline().flips().stream().map(flip -> new Tally()).toList();
+    }
+
+    @Override
+    public void examine(PartitionHistory partition) {
+        List<Sent> acknowledged = partition.sent.values().stream()
+                .filter(Sent::acknowledged)
+                .sorted(Comparator.comparingLong(Sent::doneUs))
+                .toList();
+        for (int i = 0; i < tallies.size(); i++) {
+            Flip flip = evidence.timeline().flips().get(i);
+            timeWrites(partition, acknowledged, flip, tallies.get(i));
+            timeReads(partition, flip, tallies.get(i));
+        }
+    }
+
+    private void timeWrites(PartitionHistory partition, List<Sent> acknowledged, Flip flip, Tally tally) {
+        long nextFlipUs = evidence.excuses().nextFlipUs(flip);
+        long previousUs = flip.startUs();
+        for (Sent sent : acknowledged) {
+            boolean kept = partition.log.holds(sent);
+            if (!kept && evidence.excuses().cutOff(sent).filter(flip::equals).isPresent()) {
+                tally.lost.increment();
+            }
+            if (Client.ownerOf(sent.id()).role() == Role.DIRECT_PRODUCER
+                    || sent.doneUs() > nextFlipUs
+                    || tally.firstWriteUs.containsKey(partition.number)) {
+                continue;
+            }
+            if (sent.doneUs() > flip.startUs()) {
+                tally.gapUs.accumulate(sent.doneUs() - previousUs);
+                if ((kept || sent.sentUs() > flip.endUs()) && Excuses.pastCut(flip, partition.number, sent.offset())) {
+                    tally.firstWriteUs.put(partition.number, sent.doneUs());
+                }
+            }
+            previousUs = sent.doneUs();
+        }
+    }
+
+    /** A group is reading again once it is given a record that the new writer took. */
+    private void timeReads(PartitionHistory partition, Flip flip, Tally tally) {
+        long nextFlipUs = evidence.excuses().nextFlipUs(flip);
+        partition.reads.forEach((reader, reads) -> {
+            if (reader.role() == Role.GROUP || reader.role() == Role.LIGHT_GROUP) {
+                reads.stream()
+                        .filter(read -> read.atUs() > flip.startUs() && read.atUs() < nextFlipUs)
+                        .filter(read ->
+                                Excuses.pastCut(flip, partition.number, read.offset()) && partition.log.holds(read))
+                        .findFirst()
+                        .ifPresent(read -> tally.firstReadUs.merge(reader, read.atUs(), Math::min));
+            }
+        });
+    }
+
+    @Override
+    public void conclude() {
+        Layout layout = evidence.layout();
+        for (int i = 0; i < tallies.size(); i++) {
+            Tally tally = tallies.get(i);
+            String flip = evidence.timeline().flips().get(i).describe();
+            IntStream.range(0, layout.profile().partitions())
+                    .filter(partition -> !tally.firstWriteUs.containsKey(partition))
+                    .forEach(partition -> evidence.findings()
+                            .add(Rule.CLIENTS_RESUME, layout.name(partition) + " acknowledged nothing after " + flip));
+            layout.groups().stream()
+                    .filter(group -> !tally.firstReadUs.containsKey(group))
+                    .forEach(group ->
+                            evidence.findings().add(Rule.CLIENTS_RESUME, group + " read nothing new after " + flip));
+            requireCommits(evidence.timeline().flips().get(i));
+        }
+    }
+
+    private void requireCommits(Flip flip) {
+        long nextFlipUs = evidence.excuses().nextFlipUs(flip);
+        Set<Client> committed = evidence.general(Ended.class)
+                .filter(end -> end.outcome() == Outcome.COMMITTED
+                        && end.beganUs() > flip.endUs()
+                        && end.beganUs() < nextFlipUs)
+                .map(end -> Client.ownerOf(end.transaction()))
+                .collect(Collectors.toSet());
+        IntStream.range(0, evidence.layout().profile().openTransactions())
+                .mapToObj(i -> new Client(Role.TRANSACTOR, i))
+                .filter(client -> !committed.contains(client))
+                .forEach(client -> evidence.findings()
+                        .add(Rule.CLIENTS_RESUME, client + " committed nothing after " + flip.describe()));
+    }
+
+    List<FlipFigures> figures() {
+        return IntStream.range(0, tallies.size())
+                .mapToObj(i -> figures(evidence.timeline().flips().get(i), tallies.get(i)))
+                .toList();
+    }
+
+    private FlipFigures figures(Flip flip, Tally tally) {
+        var write = tally.firstWriteUs.entrySet().stream().max(Map.Entry.comparingByValue());
+        var read = tally.firstReadUs.entrySet().stream().max(Map.Entry.comparingByValue());
+        double writeS =
+                Clock.seconds(write.map(e -> e.getValue() - flip.startUs()).orElse(0L));
+        double readS =
+                Clock.seconds(read.map(e -> e.getValue() - flip.startUs()).orElse(0L));
+        long untilUs = Math.min(flip.startUs() + MINUTE_US, evidence.excuses().nextFlipUs(flip));
+        var busiest = evidence
+                .general(Refreshed.class)
+                .filter(refresh -> refresh.atUs() >= flip.startUs() && refresh.atUs() < untilUs)
+                .collect(Collectors.groupingBy(Refreshed::client, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .max(Map.Entry.comparingByValue());
+        return new FlipFigures(
+                flip.step().toString(),
+                flip.to().toString(),
+                Clock.seconds(flip.endUs() - flip.startUs()),
+                Math.max(writeS, readS),
+                writeS,
+                write.map(e -> evidence.layout().name(e.getKey()).toString()).orElse(""),
+                readS,
+                read.map(e -> e.getKey().toString()).orElse(""),
+                Clock.seconds(tally.gapUs.get()),
+                tally.lost.sum(),
+                busiest.map(Map.Entry::getValue).orElse(0L),
+                busiest.map(e -> e.getKey().toString()).orElse(""));
+    }
+}

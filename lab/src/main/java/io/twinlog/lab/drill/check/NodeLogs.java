@@ -1,0 +1,70 @@
+package io.twinlog.lab.drill.check;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** Finds the errors in a node's log that the drill's own faults do not explain. */
+public final class NodeLogs {
+    private static final Pattern ENTRY = Pattern.compile("^\\[?\\d{4}-\\d\\d-\\d\\d");
+    private static final Pattern ERROR = Pattern.compile("^.{0,40}\\b(ERROR|FATAL)\\b");
+    private static final int LONGEST_ENTRY = 20_000;
+    private static final int LONGEST_EXCERPT = 500;
+
+    /** What stock Kafka logs as an error when other nodes or clients die or come back. */
+    private static final List<Pattern> EXPLAINED = patterns();
+
+    private NodeLogs() {}
+
+    private static List<Pattern> patterns() {
+        try (InputStream in = Objects.requireNonNull(NodeLogs.class.getResourceAsStream("explained-errors.txt"))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                    .map(line -> Pattern.compile(line, Pattern.DOTALL))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The first of each kind of unexplained error, where kinds differ in more than their numbers. */
+    public static List<String> unexplainedErrors(Path log) throws IOException {
+        Map<String, String> kinds = new LinkedHashMap<>();
+        StringBuilder entry = new StringBuilder();
+        try (BufferedReader in = Files.newBufferedReader(log, StandardCharsets.ISO_8859_1)) {
+            for (String line = in.readLine(); line != null; line = in.readLine()) {
+                boolean uncaught = line.startsWith("Exception in thread");
+                if (uncaught || ENTRY.matcher(line).find()) {
+                    judge(log, entry.toString(), kinds);
+                    entry.setLength(0);
+                    if (uncaught || ERROR.matcher(line).find()) {
+                        entry.append(line);
+                    }
+                } else if (entry.length() > 0 && entry.length() < LONGEST_ENTRY) {
+                    entry.append(' ').append(line.strip());
+                }
+            }
+        }
+        judge(log, entry.toString(), kinds);
+        return List.copyOf(kinds.values());
+    }
+
+    private static void judge(Path log, String entry, Map<String, String> kinds) {
+        if (!entry.isEmpty()
+                && EXPLAINED.stream().noneMatch(known -> known.matcher(entry).find())) {
+            String excerpt = entry.substring(0, Math.min(entry.length(), LONGEST_EXCERPT));
+            String kind = excerpt.replaceAll("\\d+", "");
+            kinds.putIfAbsent(kind.substring(0, Math.min(kind.length(), 100)), log + ": " + excerpt);
+        }
+    }
+}

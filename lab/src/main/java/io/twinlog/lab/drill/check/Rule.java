@@ -1,0 +1,47 @@
+package io.twinlog.lab.drill.check;
+
+import java.util.Locale;
+
+/** Everything that fails a drill, under the promise that it belongs to. */
+public enum Rule {
+    ACKNOWLEDGED_RECORD_KEPT("P1"),
+    ONLY_SENT_RECORDS_STORED("P1"),
+    COPIES_EQUAL("P1"),
+    READ_RECORD_KEPT("P1"),
+    CUT_REPORTED_EXACTLY("P1"),
+    ONE_WRITER("P2"),
+    NO_RECORD_SKIPPED("P3"),
+    NO_REREAD_BELOW_COMMIT("P3"),
+    NO_DUPLICATE("P4"),
+    NO_FALSE_DUPLICATE("P4"),
+    PRODUCER_ORDER_KEPT("P4"),
+    TRANSACTION_WHOLE("P5"),
+    TRANSACTION_OUTCOME_KEPT("P5"),
+    ABORTED_RECORD_NEVER_READ("P5"),
+    NO_HANGING_TRANSACTION("P5"),
+    ABORT_REPORTED("P5"),
+    PIPELINE_EXACTLY_ONCE("P5"),
+    SUFFIX_REPORTED("P6"),
+    SUFFIX_QUARANTINED("P6"),
+    SUFFIX_STAYS_GONE("P6"),
+    NO_FATAL_ERROR("clients"),
+    STEPS_DONE("progress"),
+    CLIENTS_RESUME("progress"),
+    RATE_DELIVERED("progress"),
+    NO_UNEXPLAINED_ERROR("logs");
+
+    private final String promise;
+
+    Rule(String promise) {
+        this.promise = promise;
+    }
+
+    public String promise() {
+        return promise;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,89 @@
+package io.twinlog.lab.drill.load;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Profile;
+import io.twinlog.lab.drill.plan.Site;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Which clients one shard runs. */
+record Cast(Stage stage, Shard shard) {
+    private static final int LIGHT_PRODUCERS_A_THREAD = 1_000;
+    private static final int LIGHT_GROUPS_A_THREAD = 250;
+    private static final int PARTITIONS_A_CLIENT = 500;
+
+    /** The clients that write by a schedule of their own. */
+    List<Worker> sources() {
+        Profile profile = stage.layout.profile();
+        List<Worker> workers = new ArrayList<>();
+        clients(Role.PRODUCER, 0, profile.stockProducers()).forEach(c -> workers.add(new StockProducer(stage, c)));
+        chunks(clients(Role.LIGHT_PRODUCER, profile.stockProducers(), profile.producers()), LIGHT_PRODUCERS_A_THREAD)
+                .forEach(some -> workers.add(new LightProducers(stage, some)));
+        clients(Role.TRANSACTOR, 0, profile.openTransactions()).forEach(c -> workers.add(new Transactor(stage, c)));
+        topicSets(topic -> true)
+                .forEach(topics -> workers.add(new Prober(stage, new Client(Role.PROBE, topics[0]), topics)));
+        if (shard.owns(0)) {
+            Arrays.stream(Site.values()).forEach(site -> workers.add(new DirectProducer(stage, site)));
+        }
+        return workers;
+    }
+
+    List<Worker> pipeline() {
+        return IntStream.range(0, shard.owns(0) ? Pipeline.MEMBERS : 0)
+                .<Worker>mapToObj(i -> new Pipeline(stage, new Client(Role.PIPELINE, i)))
+                .toList();
+    }
+
+    List<Worker> readers() {
+        Profile profile = stage.layout.profile();
+        List<Worker> workers = directReaders(Role.WATCHER, Role.COMMITTED_WATCHER);
+        clients(Role.GROUP, 0, profile.stockGroups()).forEach(c -> workers.add(new StockGroup(stage, c)));
+        chunks(clients(Role.LIGHT_GROUP, profile.stockGroups(), profile.groups()), LIGHT_GROUPS_A_THREAD)
+                .forEach(some -> workers.add(new LightGroups(stage, some)));
+        return workers;
+    }
+
+    List<Worker> scanners() {
+        return stage.layout.profile().shortRetention()
+                ? List.of()
+                : directReaders(Role.SCANNER, Role.COMMITTED_SCANNER);
+    }
+
+    private List<Worker> directReaders(Role uncommitted, Role committed) {
+        List<Worker> workers = new ArrayList<>();
+        for (Site site : Site.values()) {
+            topicSets(topic -> true)
+                    .forEach(topics -> workers.add(new DirectReader(stage, uncommitted.at(site), topics)));
+            topicSets(stage.layout::transactional)
+                    .forEach(topics -> workers.add(new DirectReader(stage, committed.at(site), topics)));
+        }
+        return workers;
+    }
+
+    private List<Client> clients(Role role, int from, int until) {
+        return IntStream.range(from, until)
+                .filter(shard::owns)
+                .mapToObj(i -> new Client(role, i))
+                .toList();
+    }
+
+    private Stream<int[]> topicSets(IntPredicate wanted) {
+        List<Integer> topics = IntStream.range(0, stage.layout.profile().topics())
+                .filter(shard::ownsTopic)
+                .filter(wanted)
+                .boxed()
+                .toList();
+        return chunks(topics, Math.max(1, PARTITIONS_A_CLIENT / stage.layout.width()))
+                .map(some -> some.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    private static <T> Stream<List<T>> chunks(List<T> items, int size) {
+        return IntStream.iterate(0, from -> from < items.size(), from -> from + size)
+                .mapToObj(from -> items.subList(from, Math.min(items.size(), from + size)));
+    }
+}

@@ -1,0 +1,143 @@
+package io.twinlog.lab.drill.load;
+
+import io.twinlog.lab.drill.load.LightGroup.Cursor;
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.record.Clock;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** Runs many light groups on one thread, with one fetch in flight to each broker. */
+final class LightGroups extends Worker {
+    private static final short FETCH_VERSION = 12;
+    private static final int WAIT_MS = 200;
+    private static final int MIN_BYTES = 64_000;
+    private static final int PARTITION_BYTES = 1 << 20;
+
+    private final List<LightGroup> groups;
+
+    /** Those that were fetched go to the back, so groups on the same partition take turns. */
+    private final Set<Cursor> idle = new LinkedHashSet<>();
+
+    private final Set<Node> fetching = new HashSet<>();
+    private long progressUs;
+
+    LightGroups(Stage stage, List<Client> clients) {
+        super(stage, clients.get(0));
+        groups = clients.stream().map(each -> new LightGroup(stage, each)).toList();
+        groups.forEach(group -> idle.addAll(group.cursors));
+    }
+
+    @Override
+    void work() {
+        try (Wire wire = new Wire(stage, client)) {
+            while (!over()) {
+                long nowUs = Clock.nowUs();
+                groups.forEach(group -> group.advance(wire, nowUs));
+                fetch(wire, nowUs);
+                wire.poll();
+                ready = ready || cursors().allMatch(cursor -> cursor.leaderEpoch.isPresent());
+            }
+        }
+    }
+
+    private Stream<Cursor> cursors() {
+        return groups.stream().flatMap(group -> group.cursors.stream());
+    }
+
+    private boolean over() {
+        if (!stage.finalEnds.isDone()) {
+            progressUs = Clock.nowUs();
+            return false;
+        }
+        long[] ends = stage.finalEnds.join();
+        return Clock.nowUs() - progressUs > Drain.STUCK_US
+                || cursors().allMatch(cursor -> cursor.offset >= ends[cursor.number]);
+    }
+
+    private void fetch(Wire wire, long nowUs) {
+        Map<Node, Map<TopicPartition, Cursor>> requests = new HashMap<>();
+        for (Cursor cursor : idle) {
+            if (nowUs >= cursor.retryUs) {
+                wire.readyLeader(cursor.partition)
+                        .filter(node -> !fetching.contains(node) && cursor.current(wire))
+                        .ifPresent(node -> requests.computeIfAbsent(node, n -> new LinkedHashMap<>())
+                                .putIfAbsent(cursor.partition, cursor));
+            }
+        }
+        requests.forEach((node, cursors) -> fetch(wire, node, cursors));
+    }
+
+    private void fetch(Wire wire, Node node, Map<TopicPartition, Cursor> cursors) {
+        Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
+        cursors.forEach((partition, cursor) -> wanted.put(
+                partition,
+                new FetchRequest.PartitionData(
+                        Uuid.ZERO_UUID, cursor.offset, -1, PARTITION_BYTES, cursor.leaderEpoch)));
+        cursors.values().forEach(idle::remove);
+        fetching.add(node);
+        wire.send(
+                node,
+                FetchRequest.Builder.forConsumer(FETCH_VERSION, WAIT_MS, MIN_BYTES, wanted),
+                FetchResponse.class,
+                response -> {
+                    var answers = response.map(r -> r.responseData(Map.of(), FETCH_VERSION))
+                            .orElseGet(LinkedHashMap::new);
+                    wanted.forEach((partition, asked) -> {
+                        Cursor cursor = Objects.requireNonNull(cursors.get(partition));
+                        var answer = answers.get(partition);
+                        if (answer != null && asked.currentLeaderEpoch.equals(cursor.leaderEpoch)) {
+                            take(wire, cursor, answer);
+                        }
+                    });
+                    idle.addAll(cursors.values());
+                    fetching.remove(node);
+                });
+    }
+
+    private void take(Wire wire, Cursor cursor, FetchResponseData.PartitionData answer) {
+        Errors error = Errors.forCode(answer.errorCode());
+        if (error != Errors.NONE) {
+            wire.refresh();
+            cursor.retryUs = Clock.nowUs() + Wire.BACKOFF_US;
+            if (error == Errors.OFFSET_OUT_OF_RANGE) {
+                stage.failed(
+                        cursor.group,
+                        new IllegalStateException(
+                                "offset " + cursor.offset + " of " + cursor.partition + " is out of range"));
+                cursor.offset = Math.max(0, answer.logStartOffset());
+            }
+            return;
+        }
+        for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+            for (var record : batch) {
+                if (record.offset() >= cursor.offset) {
+                    stage.events.accept(Payload.read(
+                            cursor.number,
+                            cursor.group,
+                            record.offset(),
+                            batch.partitionLeaderEpoch(),
+                            record.value()));
+                    cursor.offset = record.offset() + 1;
+                    cursor.lastRecordEpoch = batch.partitionLeaderEpoch();
+                    cursor.uncommitted = true;
+                    progressUs = Clock.nowUs();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.twinlog.lab.drill.load;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Layout;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
+
+/** One member of a read-process-write group: each input gives one result, in the same transaction as its offset. */
+final class Pipeline extends TransactionalWorker {
+    static final int MEMBERS = 2;
+    private static final long PAUSE_MS = 50;
+
+    Pipeline(Stage stage, Client client) {
+        super(stage, client);
+    }
+
+    @Override
+    void work() throws InterruptedException {
+        Layout layout = stage.layout;
+        var producer = connect();
+        Client reader = new Client(Role.PIPELINE, MEMBERS + client.index());
+        try (var consumer = stage.consumer(
+                reader,
+                Map.of(
+                        "group.id",
+                        layout.profile().prefix() + "-pipeline",
+                        "isolation.level",
+                        "read_committed",
+                        "max.poll.records",
+                        5_000))) {
+            consumer.subscribe(List.of(layout.topicName(Layout.INPUT_TOPIC)));
+            Drain drain = new Drain(layout, consumer, stage.inputEnds);
+            while (!drain.over()) {
+                var inputs = drain.poll();
+                ready |= !consumer.assignment().isEmpty();
+                if (!inputs.isEmpty()
+                        && !transact(producer, true, transaction -> process(producer, consumer, inputs, transaction))) {
+                    retryTimeouts(() -> rewind(consumer));
+                }
+                TimeUnit.MILLISECONDS.sleep(PAUSE_MS);
+            }
+        } finally {
+            producer.close(CLOSE_LIMIT);
+        }
+    }
+
+    private void process(
+            Producer<byte[], byte[]> producer,
+            KafkaConsumer<byte[], byte[]> consumer,
+            ConsumerRecords<byte[], byte[]> inputs,
+            long transaction) {
+        for (var input : inputs) {
+            add(
+                    producer,
+                    Layout.OUTPUT_TOPIC * stage.layout.width() + input.partition(),
+                    transaction,
+                    stage.read(client, input).id());
+        }
+        retryTimeouts(() -> producer.sendOffsetsToTransaction(inputs.nextOffsets(), consumer.groupMetadata()));
+    }
+
+    private static void rewind(KafkaConsumer<byte[], byte[]> consumer) {
+        var committed = consumer.committed(consumer.assignment());
+        for (TopicPartition partition : consumer.assignment()) {
+            OffsetAndMetadata offset = committed.get(partition);
+            if (offset == null) {
+                consumer.seekToBeginning(List.of(partition));
+            } else {
+                consumer.seek(partition, offset);
+            }
+        }
+    }
+}

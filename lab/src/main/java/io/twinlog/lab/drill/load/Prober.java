@@ -1,0 +1,44 @@
+package io.twinlog.lab.drill.load;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.record.Clock;
+import java.util.Arrays;
+import java.util.Map;
+
+/** A long-lived stock producer that writes to each of its partitions twice a second around flips. */
+final class Prober extends Worker {
+    private static final long PERIOD_US = Clock.SECOND_US / 2;
+
+    /** Between flips it writes once in a while, so that Kafka's client keeps its metadata. */
+    private static final long IDLE_PERIOD_US = 120 * Clock.SECOND_US;
+
+    private final int[] topics;
+
+    Prober(Stage stage, Client client, int[] topics) {
+        super(stage, client);
+        this.topics = topics.clone();
+    }
+
+    @Override
+    void work() throws InterruptedException {
+        // Kafka sets a whole batch aside for each partition, however small the record.
+        var producer = stage.producer(client, Map.of("batch.size", 2_048));
+        try {
+            awaitMetadata(producer, Arrays.stream(topics));
+            ready = true;
+            long lastUs = 0;
+            for (long dueUs = Clock.nowUs(); stage.producing; dueUs += PERIOD_US) {
+                Clock.sleepUntil(dueUs);
+                if (stage.probing || dueUs - lastUs > IDLE_PERIOD_US) {
+                    long sentUs = dueUs;
+                    Arrays.stream(topics)
+                            .flatMap(stage.layout::partitionsOf)
+                            .forEach(partition -> send(producer, Draft.small(partition, sentUs)));
+                    lastUs = dueUs;
+                }
+            }
+        } finally {
+            producer.close(CLOSE_LIMIT);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.twinlog.lab.drill.load;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event;
+import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Event.Read;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** What all clients of one load process share. */
+final class Stage {
+    /** The documented settings for leaving a silent region. */
+    private static final Map<String, Object> TUNED =
+            Map.of("request.timeout.ms", 5_000, "metadata.recovery.rebootstrap.trigger.ms", 5_000);
+
+    final Layout layout;
+    final Bootstraps addresses;
+    final Consumer<Event> events;
+    volatile boolean producing = true;
+    volatile boolean probing;
+
+    /** The writer's log ends once the sources have stopped, and once the pipeline has too. */
+    final CompletableFuture<long[]> inputEnds = new CompletableFuture<>();
+
+    final CompletableFuture<long[]> finalEnds = new CompletableFuture<>();
+    private final long seed;
+
+    Stage(Layout layout, Bootstraps addresses, long seed, Consumer<Event> events) {
+        this.layout = layout;
+        this.addresses = addresses;
+        this.seed = seed;
+        this.events = events;
+    }
+
+    SplittableRandom random(Client client) {
+        return new SplittableRandom(seed * 1_000_003 + client.code());
+    }
+
+    Map<String, Object> settings(Client client) {
+        Map<String, Object> settings =
+                addresses.settingsFor(client.site().map(addresses::direct).orElse(addresses.clients()));
+        settings.put("client.id", layout.kafkaName(client));
+        if (layout.profile().tunedClients()) {
+            TUNED.forEach(settings::putIfAbsent);
+        }
+        return settings;
+    }
+
+    KafkaProducer<byte[], byte[]> producer(Client client, Map<String, Object> more) {
+        Map<String, Object> settings = settings(client);
+        settings.putAll(more);
+        return new KafkaProducer<>(settings, new ByteArraySerializer(), new MetadataCounter(client, events));
+    }
+
+    KafkaConsumer<byte[], byte[]> consumer(Client client, Map<String, Object> more) {
+        Map<String, Object> settings = settings(client);
+        settings.putAll(Map.of(
+                "enable.auto.commit", false, "auto.offset.reset", "earliest", "allow.auto.create.topics", false));
+        settings.putAll(more);
+        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new MetadataCounter(client, events));
+    }
+
+    Read read(Client reader, ConsumerRecord<byte[], byte[]> record) {
+        return Payload.read(
+                layout.number(record.topic(), record.partition()),
+                reader,
+                record.offset(),
+                record.leaderEpoch().orElse(-1),
+                record.value() == null ? null : ByteBuffer.wrap(record.value()));
+    }
+
+    void failed(Client client, Throwable error) {
+        Throwable root = error;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        events.accept(
+                new Failed(client, root == error ? error.toString() : error + ", caused by " + root, Clock.nowUs()));
+    }
+}

@@ -1,0 +1,129 @@
+package io.twinlog.lab.drill.load;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.sandbox.Await;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** The drill's use of Kafka's admin client. */
+public final class Topics {
+    private static final short REPLICAS = 3;
+    private static final int PARTITIONS_A_REQUEST = 1_000;
+    private static final int SHORT_SEGMENT_BYTES = 8 << 20;
+    private static final Duration LIMIT = Duration.ofMinutes(5);
+
+    private Topics() {}
+
+    /** Creates the topics on east and waits until both clusters have all their replicas in sync. */
+    public static void create(Layout layout, Bootstraps addresses) {
+        Map<String, String> settings = new HashMap<>(Map.of("min.insync.replicas", "2"));
+        if (layout.profile().shortRetention()) {
+            settings.put("retention.ms", String.valueOf(layout.profile().retentionS() * 1_000L));
+            settings.put("segment.bytes", String.valueOf(SHORT_SEGMENT_BYTES));
+        }
+        List<NewTopic> topics = layout.topicNames().stream()
+                .map(name -> new NewTopic(name, layout.width(), REPLICAS).configs(settings))
+                .toList();
+        try (Admin admin = Admin.create(addresses.settingsFor(addresses.east()))) {
+            int step = Math.max(1, PARTITIONS_A_REQUEST / layout.width());
+            for (int from = 0; from < topics.size(); from += step) {
+                admin.createTopics(topics.subList(from, Math.min(topics.size(), from + step)))
+                        .all()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join();
+            }
+        } catch (CompletionException e) {
+            throw new Refusal("The drill's topics could not be created on east (" + e.getCause()
+                    + "); check the address, or choose another prefix in the profile.");
+        }
+        Arrays.stream(Site.values()).forEach(site -> awaitInSync(layout, addresses, site));
+    }
+
+    /** Waits until one more broker of this cluster can be lost. */
+    public static void awaitInSync(Layout layout, Bootstraps addresses, Site site) {
+        try (Admin admin = Admin.create(addresses.settingsFor(addresses.direct(site)))) {
+            Await.until(
+                    LIMIT,
+                    () -> inSync(admin, layout),
+                    () -> "Not all replicas on " + site + " came into sync; see its brokers' logs.");
+        }
+    }
+
+    private static boolean inSync(Admin admin, Layout layout) {
+        return answer(admin.listTopics(new ListTopicsOptions().listInternal(true))
+                        .names())
+                .filter(names -> names.containsAll(layout.topicNames()))
+                .flatMap(names -> answer(admin.describeTopics(names).allTopicNames()))
+                .filter(topics -> topics.values().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .allMatch(p -> p.isr().size() == p.replicas().size()))
+                .isPresent();
+    }
+
+    /** Once the controller has given up on the dead brokers, elects whoever is left. */
+    public static void electUncleanly(Layout layout, Bootstraps addresses, String survivors, int survivorCount) {
+        try (Admin admin = Admin.create(addresses.settingsFor(survivors))) {
+            Await.until(
+                    LIMIT,
+                    () -> answer(admin.describeCluster().nodes())
+                            .filter(nodes -> nodes.size() == survivorCount)
+                            .isPresent(),
+                    () -> "The controller never fenced the killed brokers; see its log.");
+            for (int topic = 0; topic < layout.profile().topics(); topic++) {
+                Set<TopicPartition> partitions =
+                        layout.partitionsOf(topic).mapToObj(layout::name).collect(Collectors.toSet());
+                Await.until(
+                        LIMIT,
+                        () -> answer(admin.electLeaders(ElectionType.UNCLEAN, partitions)
+                                        .partitions())
+                                .isPresent(),
+                        () -> "The controller refused the unclean election; see its log.");
+            }
+        }
+    }
+
+    /** Each partition's end on the writer, by partition number. */
+    static long[] logEnds(Layout layout, Bootstraps addresses) {
+        Map<String, Object> settings = addresses.settingsFor(addresses.clients());
+        List<TopicPartition> partitions = IntStream.range(0, layout.profile().partitions())
+                .mapToObj(layout::name)
+                .toList();
+        try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+            return partitions.stream()
+                    .mapToLong(partition -> Objects.requireNonNull(ends.get(partition)))
+                    .toArray();
+        } catch (KafkaException e) {
+            throw new Refusal("A new client could not get the log ends from " + addresses.clients() + " (" + e
+                    + "); see the brokers' logs.");
+        }
+    }
+
+    private static <T> Optional<T> answer(KafkaFuture<T> future) {
+        return future.toCompletionStage()
+                .toCompletableFuture()
+                .handle((value, error) -> Optional.ofNullable(value))
+                .join();
+    }
+}

@@ -1,0 +1,74 @@
+package io.twinlog.lab.drill.plan;
+
+import java.util.Locale;
+import java.util.Optional;
+
+/** Who sent or read something. The high half of a record's ID is its sender's {@link #code}. */
+public record Client(Role role, int index) {
+    private static final int INDEX_BITS = 24;
+    private static final Role[] ROLES = Role.values();
+
+    /** Stored by position: add new roles at the end. */
+    public enum Role {
+        /** Wrote a record that is not the drill's, or one whose bytes changed. */
+        STRANGER,
+        PRODUCER,
+        LIGHT_PRODUCER,
+        PROBE,
+        TRANSACTOR,
+        PIPELINE,
+        /** Writes to one cluster's direct listeners, whatever that cluster's role. */
+        DIRECT_PRODUCER,
+        GROUP,
+        LIGHT_GROUP,
+        /** Reads one cluster's direct listeners throughout the run. */
+        WATCHER,
+        COMMITTED_WATCHER,
+        /** Reads one cluster from the start, once the load has stopped. */
+        SCANNER,
+        COMMITTED_SCANNER,
+        /** Stands for one cluster's quarantine export. */
+        QUARANTINE;
+
+        public Client at(Site site) {
+            return new Client(this, site.ordinal());
+        }
+    }
+
+    public static Client decode(int code) {
+        return new Client(ROLES[code >>> INDEX_BITS], code & ((1 << INDEX_BITS) - 1));
+    }
+
+    /** The sender of a record or the owner of a transaction. */
+    public static Client ownerOf(long id) {
+        return decode((int) (id >>> Integer.SIZE));
+    }
+
+    /** A record or transaction ID as people read it, such as {@code producer-7#1204}. */
+    public static String describe(long id) {
+        return ownerOf(id) + "#" + (int) id;
+    }
+
+    public int code() {
+        return role.ordinal() << INDEX_BITS | index;
+    }
+
+    public long id(int sequence) {
+        return (long) code() << Integer.SIZE | sequence;
+    }
+
+    /** The cluster that this client is tied to; empty if it follows the link. */
+    public Optional<Site> site() {
+        return switch (role) {
+            case DIRECT_PRODUCER, WATCHER, COMMITTED_WATCHER, SCANNER, COMMITTED_SCANNER, QUARANTINE ->
+                Optional.of(Site.values()[index]);
+            default -> Optional.empty();
+        };
+    }
+
+    @Override
+    public String toString() {
+        String name = role.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return name + "-" + site().map(Site::toString).orElse(String.valueOf(index));
+    }
+}

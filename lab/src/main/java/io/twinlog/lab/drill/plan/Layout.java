@@ -1,0 +1,128 @@
+package io.twinlog.lab.drill.plan;
+
+import io.twinlog.lab.drill.plan.Client.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The topics of a profile and who reads them. Every machine of a drill derives the same layout, so
+ * recordings name a partition by one number.
+ */
+public final class Layout {
+    public static final int DIRECT_TOPIC = 0;
+    public static final int INPUT_TOPIC = 1;
+    public static final int OUTPUT_TOPIC = 2;
+    static final int FEWEST_TOPICS = 6;
+    private static final int FIRST_LEDGER = 3;
+    private static final int PARTITIONS_A_LIGHT_GROUP = 4;
+
+    private final Profile profile;
+    private final int firstPlain;
+    private final List<String> names = new ArrayList<>();
+    private final Map<String, Integer> numbers = new HashMap<>();
+
+    public Layout(Profile profile) {
+        this.profile = profile;
+        this.firstPlain = FIRST_LEDGER + Math.max(2, profile.topics() / 5);
+        for (int topic = 0; topic < profile.topics(); topic++) {
+            String kind =
+                    switch (topic) {
+                        case DIRECT_TOPIC -> "direct";
+                        case INPUT_TOPIC -> "input";
+                        case OUTPUT_TOPIC -> "output";
+                        default -> (topic < firstPlain ? "ledger-" : "plain-") + topic;
+                    };
+            names.add(profile.prefix() + "-" + kind);
+            numbers.put(names.get(topic), topic);
+        }
+    }
+
+    public Profile profile() {
+        return profile;
+    }
+
+    /** Partitions in each topic. */
+    public int width() {
+        return profile.partitions() / profile.topics();
+    }
+
+    public String topicName(int topic) {
+        return names.get(topic);
+    }
+
+    public List<String> topicNames() {
+        return List.copyOf(names);
+    }
+
+    public int topicOf(int partition) {
+        return partition / width();
+    }
+
+    public TopicPartition name(int partition) {
+        return new TopicPartition(names.get(topicOf(partition)), partition % width());
+    }
+
+    public boolean has(String topic) {
+        return numbers.containsKey(topic);
+    }
+
+    public int number(String topic, int partition) {
+        return Objects.requireNonNull(numbers.get(topic), topic) * width() + partition;
+    }
+
+    public int number(TopicPartition partition) {
+        return number(partition.topic(), partition.partition());
+    }
+
+    public IntStream partitionsOf(int topic) {
+        return IntStream.range(topic * width(), (topic + 1) * width());
+    }
+
+    public boolean transactional(int topic) {
+        return topic >= OUTPUT_TOPIC && topic < firstPlain;
+    }
+
+    public int[] ledgerTopics() {
+        return IntStream.range(FIRST_LEDGER, firstPlain).toArray();
+    }
+
+    public int[] plainTopics() {
+        return IntStream.range(firstPlain, profile.topics()).toArray();
+    }
+
+    /** A group on a ledger also reads a plain topic, so open transactions do not time its flip. */
+    public int[] topicsOfGroup(int group) {
+        int topic = FIRST_LEDGER + group % (profile.topics() - FIRST_LEDGER);
+        return transactional(topic)
+                ? new int[] {topic, firstPlain + group % (profile.topics() - firstPlain)}
+                : new int[] {topic};
+    }
+
+    public IntStream partitionsOf(Client group) {
+        if (group.role() == Role.GROUP) {
+            return Arrays.stream(topicsOfGroup(group.index())).flatMap(this::partitionsOf);
+        }
+        int first = firstPlain * width();
+        int count = profile.partitions() - first;
+        return IntStream.range(0, PARTITIONS_A_LIGHT_GROUP)
+                .map(i -> first + (group.index() * PARTITIONS_A_LIGHT_GROUP + i) % count)
+                .distinct();
+    }
+
+    public List<Client> groups() {
+        return IntStream.range(0, profile.groups())
+                .mapToObj(i -> new Client(i < profile.stockGroups() ? Role.GROUP : Role.LIGHT_GROUP, i))
+                .toList();
+    }
+
+    /** The client's ID in Kafka, which is also its group ID or transactional ID. */
+    public String kafkaName(Client client) {
+        return profile.prefix() + "-" + client;
+    }
+}

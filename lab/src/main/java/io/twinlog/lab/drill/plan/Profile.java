@@ -1,0 +1,79 @@
+package io.twinlog.lab.drill.plan;
+
+import io.twinlog.core.Refusal;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The size, load and scenario of a drill. The manual's page on drills explains each setting.
+ *
+ * @param producers idempotent producers, of which {@code stockProducers} are stock clients
+ * @param openTransactions further stock producers, each of which always has a transaction open
+ * @param retentionS zero to keep every record, and scan both clusters at the end
+ */
+public record Profile(
+        String prefix,
+        int brokers,
+        int controllers,
+        String heap,
+        int rttMs,
+        int internalPartitions,
+        int partitions,
+        int topics,
+        int producers,
+        int stockProducers,
+        int groups,
+        int stockGroups,
+        int openTransactions,
+        int transactionMs,
+        int rateMbS,
+        int recordsPerS,
+        int retentionS,
+        int warmupS,
+        int steadyS,
+        int settleS,
+        int awayS,
+        List<Step> steps,
+        boolean faultsInFlips,
+        Map<String, String> kafkaSettings,
+        Map<String, String> agentSettings) {
+
+    public Profile {
+        require(brokers >= 3, "brokers must be at least 3, for three replicas");
+        require(topics >= Layout.FEWEST_TOPICS, "topics must be at least " + Layout.FEWEST_TOPICS);
+        require(partitions >= topics && partitions % topics == 0, "partitions must be a multiple of topics");
+        require(
+                stockProducers <= producers && stockGroups <= groups,
+                "stock_producers and stock_groups cannot exceed producers and groups");
+        require(
+                producers > 0 && recordsPerS > 0 && steadyS > 0,
+                "producers, records_per_s and steady_s must be above 0");
+        long meanBytes = rateMbS * 1_000_000L / recordsPerS;
+        require(
+                meanBytes >= 200 && meanBytes <= 40_000,
+                "rate_mb_s and records_per_s must give records of 200 to 40,000 bytes");
+        require(prefix.matches("[a-z0-9][a-z0-9-]*"), "prefix may hold only letters, digits and hyphens");
+        boolean away = false;
+        for (Step step : steps) {
+            require(
+                    step == Step.FAULT || away == (step == Step.REJOIN),
+                    "in steps, each failover needs a rejoin after it before anything else, and each rejoin a failover");
+            away = step == Step.FAULT ? away : step.losesRegion();
+        }
+    }
+
+    public boolean shortRetention() {
+        return retentionS > 0;
+    }
+
+    /** Clients keep their default settings unless a region goes silent, which needs short timeouts. */
+    public boolean tunedClients() {
+        return steps.contains(Step.FAILOVER_SILENT);
+    }
+
+    private static void require(boolean condition, String rule) {
+        if (!condition) {
+            throw new Refusal("The drill profile is not usable: " + rule + ".");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.twinlog.lab.drill.plan;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.Spelling;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Reads profiles: lines of {@code key = value} that change the profile named by {@code base}. */
+public final class Profiles {
+    public static final List<String> NAMES =
+            List.of("smoke", "demo", "chaos", "chaos-short", "torn", "wide", "kestrel-local", "kestrel");
+    private static final String DEFAULT = "smoke";
+    private static final String BASE = "base";
+    private static final String KAFKA = "kafka.";
+    private static final String AGENT = "agent.";
+
+    private final Map<String, String> values;
+
+    private Profiles(Map<String, String> values) {
+        this.values = values;
+    }
+
+    public static Profile load(String nameOrFile) {
+        String name = nameOrFile.strip().toLowerCase(Locale.ROOT);
+        if (NAMES.contains(name)) {
+            return new Profiles(builtIn(name)).build();
+        }
+        try {
+            return parse(new String(Files.readAllBytes(Path.of(nameOrFile)), StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new Refusal("'%s' is neither a readable file nor a profile; did you mean '%s'?"
+                    .formatted(nameOrFile, Spelling.nearest(name, NAMES)));
+        }
+    }
+
+    public static Profile parse(String text) {
+        Map<String, String> lines = lines(text);
+        lines.putIfAbsent(BASE, DEFAULT);
+        return new Profiles(withBase(lines)).build();
+    }
+
+    private static Map<String, String> builtIn(String name) {
+        try (InputStream in = Objects.requireNonNull(Profiles.class.getResourceAsStream(name + ".profile"))) {
+            Map<String, String> lines = lines(new String(in.readAllBytes(), StandardCharsets.UTF_8));
+            return lines.containsKey(BASE) ? withBase(lines) : lines;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Map<String, String> withBase(Map<String, String> changes) {
+        Map<String, String> merged = builtIn(choose("base profile", changes.getOrDefault(BASE, DEFAULT), NAMES));
+        merged.put(BASE, "");
+        changes.keySet().stream()
+                .filter(key -> !key.startsWith(KAFKA) && !key.startsWith(AGENT))
+                .forEach(key -> choose("key", key, merged.keySet()));
+        merged.putAll(changes);
+        return merged;
+    }
+
+    private static Map<String, String> lines(String text) {
+        Map<String, String> values = new TreeMap<>();
+        for (String line : text.replace("\uFEFF", "")
+                .lines()
+                .map(l -> l.replaceFirst("(^|\\s)#.*", "").strip())
+                .toList()) {
+            if (line.isEmpty()) {
+                continue;
+            }
+            String[] parts = line.split("\\s*[=:]\\s*", 2);
+            if (parts.length < 2) {
+                throw new Refusal("The profile line '" + line + "' has no value; write it as key = value.");
+            }
+            String key = parts[0].toLowerCase(Locale.ROOT);
+            key = key.startsWith(KAFKA) || key.startsWith(AGENT) ? key : key.replaceAll("[-.\\s]+", "_");
+            if (values.put(key, parts[1]) != null) {
+                throw new Refusal("The profile sets '" + key + "' twice; keep one of the lines.");
+            }
+        }
+        return values;
+    }
+
+    private static String choose(String what, String given, Collection<String> known) {
+        String word = given.strip().toLowerCase(Locale.ROOT);
+        if (!known.contains(word)) {
+            throw new Refusal("A profile has no %s '%s'; did you mean '%s'?"
+                    .formatted(what, given, Spelling.nearest(word, known)));
+        }
+        return word;
+    }
+
+    public static Step step(String name) {
+        List<String> names = Arrays.stream(Step.values()).map(Step::toString).toList();
+        return Step.values()[names.indexOf(choose("step", name.replace('_', '-'), names))];
+    }
+
+    private Profile build() {
+        return new Profile(
+                word("prefix"),
+                number("brokers"),
+                number("controllers"),
+                word("heap"),
+                number("rtt_ms"),
+                number("internal_partitions"),
+                number("partitions"),
+                number("topics"),
+                number("producers"),
+                number("stock_producers"),
+                number("groups"),
+                number("stock_groups"),
+                number("open_transactions"),
+                number("transaction_ms"),
+                number("rate_mb_s"),
+                number("records_per_s"),
+                number("retention_s"),
+                number("warmup_s"),
+                number("steady_s"),
+                number("settle_s"),
+                number("away_s"),
+                Arrays.stream(word("steps").split("[,\\s]+"))
+                        .filter(name -> !name.isEmpty())
+                        .map(Profiles::step)
+                        .toList(),
+                choose("faults_in_flips value", word("faults_in_flips"), List.of("true", "false"))
+                        .equals("true"),
+                prefixed(KAFKA),
+                prefixed(AGENT));
+    }
+
+    private String word(String key) {
+        return Objects.requireNonNull(values.get(key), key).toLowerCase(Locale.ROOT);
+    }
+
+    private int number(String key) {
+        if (!word(key).matches("\\d{1,9}|\\d{1,3}([,_]\\d{3}){1,2}")) {
+            throw new Refusal("The profile gives '%s' for %s; write a whole number.".formatted(values.get(key), key));
+        }
+        return Integer.parseInt(word(key).replaceAll("[,_]", ""));
+    }
+
+    private Map<String, String> prefixed(String prefix) {
+        return values.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(prefix))
+                .collect(Collectors.toMap(entry -> entry.getKey().substring(prefix.length()), Map.Entry::getValue));
+    }
+}

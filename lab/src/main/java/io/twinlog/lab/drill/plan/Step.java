@@ -1,0 +1,31 @@
+package io.twinlog.lab.drill.plan;
+
+import java.util.Locale;
+
+/** One step of a drill's scenario. */
+public enum Step {
+    SWITCHOVER,
+    /** Kills every node of the writer, then fails over. */
+    FAILOVER,
+    /** Freezes every node of the writer, so that its sockets stay open and say nothing. */
+    FAILOVER_SILENT,
+    /** Cuts the writer off from the other sites, while clients still reach it. */
+    FAILOVER_ISOLATED,
+    /** Holds some standby brokers back, then kills the writer. */
+    FAILOVER_LAGGING,
+    /** Brings the old writer back and makes it the standby. */
+    REJOIN,
+    /** Makes the writer elect a replica that is behind. */
+    UNCLEAN_ELECTION,
+    /** One fault drawn from the seed, then its repair. */
+    FAULT;
+
+    public boolean losesRegion() {
+        return name().startsWith("FAILOVER");
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,81 @@
+package io.twinlog.lab.drill.record;
+
+import io.twinlog.lab.drill.plan.Client;
+
+/** One thing that a client sent or got back. Times are microseconds of {@link Clock}. */
+public sealed interface Event {
+    /** The partition of events that concern no single one. */
+    int NO_PARTITION = -1;
+
+    default int partition() {
+        return NO_PARTITION;
+    }
+
+    /**
+     * A record and its answer. An error says nothing about whether the record was stored.
+     *
+     * @param transaction zero outside transactions
+     * @param offset where the broker said it is, or -1
+     * @param sentUs when the schedule called for it, which is never after it left
+     */
+    record Sent(
+            int partition,
+            long id,
+            long transaction,
+            int bytes,
+            boolean acknowledged,
+            long offset,
+            long sentUs,
+            long doneUs)
+            implements Event {}
+
+    /**
+     * A record that a reader was given.
+     *
+     * @param source the input that the pipeline made it from, or zero
+     */
+    record Read(
+            int partition,
+            Client reader,
+            long offset,
+            int leaderEpoch,
+            long id,
+            long transaction,
+            long source,
+            long atUs)
+            implements Event {
+        public boolean sameRecord(Read other) {
+            return offset == other.offset && leaderEpoch == other.leaderEpoch && id == other.id;
+        }
+    }
+
+    /** A group's acknowledged offset commit. */
+    record Committed(int partition, Client group, long offset, long sentUs, long doneUs) implements Event {}
+
+    /** Where a reader stopped, and where the writer's log ended. */
+    record Stopped(int partition, Client reader, long position, long logEnd) implements Event {}
+
+    /**
+     * A transaction as its producer saw it end.
+     *
+     * @param endingUs when the producer first asked to commit or abort
+     */
+    record Ended(long transaction, int records, Outcome outcome, long beganUs, long endingUs, long doneUs)
+            implements Event {}
+
+    /** An error that an application could not have carried on from. */
+    record Failed(Client client, String error, long atUs) implements Event {}
+
+    /** A metadata response reached a client. */
+    record Refreshed(Client client, long atUs) implements Event {}
+
+    /** Stored by position. */
+    enum Outcome {
+        COMMITTED,
+        /** Aborted without an attempt to commit. */
+        ABORTED,
+        /** Aborted because the commit was refused. */
+        REFUSED,
+        UNKNOWN
+    }
+}

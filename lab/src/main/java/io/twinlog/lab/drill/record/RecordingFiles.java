@@ -1,0 +1,81 @@
+package io.twinlog.lab.drill.record;
+
+import io.twinlog.core.Refusal;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads what every {@link Recorder} under a directory wrote. */
+public final class RecordingFiles implements Recording {
+    /** An event takes about ten times its size on disk once it is objects in lists and maps. */
+    private static final int HEAP_BYTES_A_FILE_BYTE = 16;
+
+    private final List<Path> shards;
+
+    public RecordingFiles(Path directory) throws IOException {
+        String general = Recorder.fileName(Recorder.GENERAL_BUCKET);
+        try (Stream<Path> files = Files.walk(directory)) {
+            shards = files.filter(file -> file.endsWith(general))
+                    .map(Path::getParent)
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public List<Event> general() {
+        return read(Recorder.GENERAL_BUCKET);
+    }
+
+    @Override
+    public void forEachPartition(int partitions, BiConsumer<Integer, List<Event>> action) {
+        int heapMb = (int) (Runtime.getRuntime().maxMemory() >> 20);
+        Semaphore heap = new Semaphore(heapMb, true);
+        IntStream.range(0, Recorder.PARTITION_BUCKETS).parallel().forEach(bucket -> {
+            int needMb = (int) Math.min(heapMb, bytes(bucket) * HEAP_BYTES_A_FILE_BYTE >> 20);
+            heap.acquireUninterruptibly(needMb);
+            try {
+                var events = read(bucket).stream().collect(Collectors.groupingBy(Event::partition));
+                for (int p = bucket; p < partitions; p += Recorder.PARTITION_BUCKETS) {
+                    action.accept(p, events.getOrDefault(p, List.of()));
+                }
+            } finally {
+                heap.release(needMb);
+            }
+        });
+    }
+
+    private long bytes(int bucket) {
+        return shards.stream()
+                .mapToLong(s -> s.resolve(Recorder.fileName(bucket)).toFile().length())
+                .sum();
+    }
+
+    private List<Event> read(int bucket) {
+        List<Event> events = new ArrayList<>();
+        for (Path shard : shards) {
+            Path file = shard.resolve(Recorder.fileName(bucket));
+            try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+                if (in.readInt() != Recorder.FORMAT) {
+                    throw new IOException("unknown format");
+                }
+                for (int kind = in.read(); kind >= 0; kind = in.read()) {
+                    events.add(EventCodec.read(kind, in));
+                }
+            } catch (IOException e) {
+                throw new Refusal("The recording " + file + " is damaged or unfinished (" + e
+                        + "); let the load end and copy its whole directory.");
+            }
+        }
+        return events;
+    }
+}

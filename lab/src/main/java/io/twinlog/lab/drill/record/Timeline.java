@@ -1,0 +1,70 @@
+package io.twinlog.lab.drill.record;
+
+import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.plan.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the operator did during a drill, and what the product reported back.
+ *
+ * @param startUs when the load was running at its rate
+ * @param endUs when the last step was over; what was acknowledged by then must be read by the end
+ * @param problems steps that did not get done
+ */
+public record Timeline(
+        long startUs, long endUs, List<Flip> flips, List<Rejoin> rejoins, List<Fault> faults, List<String> problems) {
+
+    /**
+     * One change of writer.
+     *
+     * @param startUs when the command was first given
+     * @param cuts the reported cut offset of each partition
+     * @param aborted by partition, the first offset of each transaction reported as aborted at the cut
+     */
+    public record Flip(
+            Step step, Site to, long startUs, long endUs, Map<Integer, Long> cuts, Map<Integer, Set<Long>> aborted) {
+        public Site from() {
+            return to.other();
+        }
+
+        public boolean failover() {
+            return step != Step.SWITCHOVER;
+        }
+
+        public String describe() {
+            return "the " + step + " to " + to + " at " + Clock.format(startUs);
+        }
+    }
+
+    /** An old writer's return, with the suffix that was reported for each partition that had one. */
+    public record Rejoin(Site site, long startUs, long endUs, Map<Integer, Suffix> suffixes) {}
+
+    /** The offsets from {@code start} up to, but without, {@code end}. */
+    public record Suffix(long start, long end) {
+        public boolean contains(long offset) {
+            return offset >= start && offset < end;
+        }
+    }
+
+    /**
+     * A fault, from when it was caused until it was repaired.
+     *
+     * @param electedUs when the writer elected uncleanly, or zero
+     */
+    public record Fault(String what, long startUs, long endUs, long electedUs) {
+        public boolean unclean() {
+            return electedUs != 0;
+        }
+    }
+
+    /** Whether every region that was lost has rejoined. */
+    public boolean bothRunning() {
+        return flips.stream().filter(Flip::failover).count() == rejoins.size();
+    }
+
+    public Site lastWriter() {
+        return flips.isEmpty() ? Site.EAST : flips.get(flips.size() - 1).to();
+    }
+}

@@ -1,0 +1,20 @@
+# Kestrel's partitions and clients on one 32-core machine.
+base = wide
+brokers = 10
+heap = 3g
+rtt_ms = 60
+internal_partitions = 50
+partitions = 12,000
+topics = 250
+producers = 20,000
+stock_producers = 200
+groups = 3,000
+stock_groups = 100
+open_transactions = 500
+transaction_ms = 1,000
+rate_mb_s = 20
+records_per_s = 10,000
+warmup_s = 30
+steady_s = 30
+settle_s = 5
+away_s = 60

@@ -1,0 +1,8 @@
+# For separate machines: run it with the steps 'drill load', 'drill flip' and 'drill check'.
+base = kestrel-local
+brokers = 48
+controllers = 3
+rate_mb_s = 2,000
+records_per_s = 400,000
+retention_s = 45
+away_s = 15

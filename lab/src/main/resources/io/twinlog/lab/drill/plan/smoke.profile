@@ -1,0 +1,24 @@
+# The main job on one machine in under three minutes. Every other profile starts from this one.
+prefix = drill
+brokers = 3
+controllers = 1
+heap = 768m
+rtt_ms = 0
+internal_partitions = 6
+partitions = 120
+topics = 10
+producers = 50
+stock_producers = 50
+groups = 20
+stock_groups = 20
+open_transactions = 10
+transaction_ms = 200
+rate_mb_s = 5
+records_per_s = 2,500
+retention_s = 0
+warmup_s = 8
+steady_s = 10
+settle_s = 2
+away_s = 0
+steps = switchover, switchover, failover, rejoin, switchover
+faults_in_flips = false
