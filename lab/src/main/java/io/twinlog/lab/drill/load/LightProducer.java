@@ -111,14 +111,15 @@ final class LightProducer {
             backOff();
             return true;
         } else {
-            stage.failed(client, error.exception());
-            abandon();
+            abandon(error.exception());
         }
         return false;
     }
 
     /** Gives up the batch, whose fate is unknown, and with it the producer ID. */
-    void abandon() {
+    void abandon(Exception cause) {
+        stage.failed(client, cause);
+        waiting = false;
         finish(false, -1);
         producerId = -1;
     }

@@ -2,12 +2,14 @@ package io.twinlog.lab.drill.load;
 
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -53,13 +55,14 @@ final class LightProducers extends Worker {
         } finally {
             producers.stream()
                     .filter(producer -> !producer.idle())
-                    .forEach(producer -> producer.answer(Errors.UNKNOWN_SERVER_ERROR, -1));
+                    .forEach(producer -> producer.abandon(new TimeoutException("A batch was never acknowledged.")));
         }
     }
 
     private void sendDue(Wire wire) {
         long nowUs = Clock.nowUs();
         Map<Node, Request> requests = new HashMap<>();
+        List<LightProducer> withoutId = new ArrayList<>();
         // Starting elsewhere each time keeps a producer from always losing its place in a request.
         first = (first + 97) % producers.size();
         for (int i = 0; i < producers.size(); i++) {
@@ -70,10 +73,11 @@ final class LightProducers extends Worker {
             if (producer.hasId()) {
                 producer.batch(nowUs).ifPresent(batch -> place(wire, requests, producer, batch));
             } else {
-                wire.anyReadyNode().ifPresent(node -> askForId(wire, node, producer));
+                withoutId.add(producer);
             }
         }
         requests.forEach((node, request) -> produce(wire, node, request));
+        withoutId.forEach(producer -> wire.anyReadyNode().ifPresent(node -> askForId(wire, node, producer)));
     }
 
     private void place(Wire wire, Map<Node, Request> requests, LightProducer producer, LightProducer.Batch batch) {
