@@ -1,6 +1,10 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.agent.fence.Fence;
+import io.twinlog.agent.follow.Following;
 import io.twinlog.agent.point.RecoveryPoints;
+import io.twinlog.agent.producers.Handover;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.status.StatusService;
 import io.twinlog.agent.sync.TopicSync;
 import java.util.ArrayList;
@@ -19,6 +23,10 @@ final class Components {
         all.add(new io.twinlog.agent.protocol.Protocol(broker));
 
         // Following clients, the fence and producers.
+        all.add(new Following(broker));
+        all.add(new Fence(broker));
+        all.add(new SequenceGaps(broker));
+        all.add(new Handover(broker));
 
         // Mirroring.
 

@@ -142,11 +142,24 @@ enum Hook {
     /** Keeps a reader that seeks to the end from starting beyond the hold. */
     SEEK_BOUND("kafka.cluster.Partition", "fetchOffsetForTimestamp", 5, "point.PointAdvice$Seek"),
 
-// Groups.
+    // Groups.
 
-// Producers and following clients.
-
-;
+    // Producers and following clients.
+    /** Refuses a client's write unless this cluster is the writer. */
+    CLIENT_APPEND("org.apache.kafka.storage.internals.log.UnifiedLog", "appendAsLeader", 6, "fence.FenceAdvice$Append"),
+    /** The same for deleting records. */
+    DELETE_RECORDS("kafka.cluster.Partition", "deleteRecordsOnLeader", 1, "fence.FenceAdvice$DeleteRecords"),
+    /** Keeps clients out of Twinlog's topics, and a following listener to its link. */
+    AUTHORIZE("org.apache.kafka.server.AuthHelper", "authorize", 7, "fence.FenceAdvice$Authorize"),
+    /** The same, for many names at once. */
+    AUTHORIZE_MANY("org.apache.kafka.server.AuthHelper", "filterByAuthorized", 7, "fence.FenceAdvice$AuthorizeMany"),
+    /** Lets a producer cross the gap that a failover left in its sequence numbers. */
+    SEQUENCE(
+            "org.apache.kafka.storage.internals.log.ProducerAppendInfo",
+            "checkSequence",
+            3,
+            "producers.SequenceAdvice"),
+    ;
 
     /** Stands for a constructor. */
     static final String CONSTRUCTOR = "<init>";

@@ -10,7 +10,6 @@ import io.twinlog.core.link.Internal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,14 +20,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.ProduceResponse.PartitionResponse;
 import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.quota.QuotaFactory;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.storage.log.FetchParams;
 import org.apache.kafka.server.storage.log.FetchPartitionData;
-import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.jspecify.annotations.Nullable;
 import scala.Tuple2;
 import scala.jdk.javaapi.CollectionConverters;
@@ -127,29 +123,6 @@ final class LogCalls {
                                 entry.key().getBytes(StandardCharsets.UTF_8),
                                 entry.value()))
                         .toArray(SimpleRecord[]::new));
-        CompletableFuture<Appended> appended = new CompletableFuture<>();
-        ReplicaManager replicas = broker.server().replicaManager();
-        replicas.appendRecords(
-                TIMEOUT.toMillis(),
-                (short) -1,
-                true,
-                AppendOrigin.COORDINATOR,
-                CollectionConverters.asScala(Map.of(partition, records)),
-                responses -> {
-                    PartitionResponse response = responses.values().iterator().next();
-                    if (response.error == Errors.NONE) {
-                        appended.complete(new Appended(response.baseOffset));
-                    } else {
-                        appended.completeExceptionally(
-                                new NoAnswer(partition.topicPartition() + ": " + response.error));
-                    }
-                    return BoxedUnit.UNIT;
-                },
-                statistics -> BoxedUnit.UNIT,
-                RequestLocal.noCaching(),
-                CollectionConverters.asScala(Map.of()),
-                (short) 0);
-        replicas.tryCompleteActions();
-        return appended;
+        return LocalAppend.replicated(broker, partition, records, TIMEOUT).thenApply(Appended::new);
     }
 }

@@ -114,10 +114,12 @@ final class Promotion {
 
     private CompletableFuture<Cuts> settle(Cuts cuts) {
         return Rounds.coordinate(job, new Steps.SettleGroups(link.at(), cuts))
-                .thenCombine(Rounds.coordinate(job, new Steps.SettleTransactions(link.at())), (rewound, ended) -> {
-                    found.rewoundGroups.addAll(rewound);
-                    return cuts;
-                });
+                .thenCombine(
+                        Rounds.coordinate(job, new Steps.SettleTransactions(link.at(), cuts.lossy())),
+                        (rewound, ended) -> {
+                            found.rewoundGroups.addAll(rewound);
+                            return cuts;
+                        });
     }
 
     private CompletableFuture<Link> commit(Transitions.Move move, Cuts cuts, FlipReport report) {

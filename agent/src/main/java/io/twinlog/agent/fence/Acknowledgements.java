@@ -1,0 +1,90 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DeleteRecordsResponse;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+
+/** Checks the fence again before a write is acknowledged, and words its refusals for the client that gets them. */
+public final class Acknowledgements {
+    private final Broker broker;
+    private final Fence fence;
+    private final Listeners listeners;
+    private final DirectProducers direct = new DirectProducers();
+
+    Acknowledgements(Broker broker, Fence fence, Listeners listeners) {
+        this.broker = broker;
+        this.fence = fence;
+        this.listeners = listeners;
+    }
+
+    void register() {
+        broker.requests().after(ApiKeys.PRODUCE, this::produced);
+        broker.requests().after(ApiKeys.DELETE_RECORDS, this::deleted);
+        broker.health().register(direct::report);
+    }
+
+    /** The name of a topic in a Produce response, which has only its ID for newer clients; empty if unknown. */
+    public static String topicName(LinkView view, TopicProduceResponse topic) {
+        if (topic.name() != null && !topic.name().isEmpty()) {
+            return topic.name();
+        }
+        TopicImage known = view.image().topics().getTopic(topic.topicId());
+        return known == null ? "" : known.name();
+    }
+
+    private AbstractResponse produced(Request request, AbstractResponse response) {
+        LinkView view = broker.view();
+        for (TopicProduceResponse topic : ((ProduceResponse) response).data().responses()) {
+            Link link = view.linkOfTopic(topicName(view, topic));
+            if (link == null) {
+                continue;
+            }
+            Verdict verdict = verdict(link, request);
+            for (PartitionProduceResponse partition : topic.partitionResponses()) {
+                short error = verdict.apply(partition.errorCode());
+                if (error != partition.errorCode()) {
+                    partition.setErrorCode(error).setBaseOffset(-1).setLogAppendTimeMs(-1);
+                    partition.setErrorMessage(verdict.isFinal() ? Fence.standbyMessage(link) : null);
+                }
+            }
+            if (verdict.acknowledges() && listeners.followed(request) == null) {
+                direct.saw(link, request.header().clientId());
+            }
+        }
+        return response;
+    }
+
+    private AbstractResponse deleted(Request request, AbstractResponse response) {
+        for (var topic : ((DeleteRecordsResponse) response).data().topics()) {
+            Link link = broker.view().linkOfTopic(topic.name());
+            if (link != null) {
+                Verdict verdict = verdict(link, request);
+                topic.partitions().forEach(partition -> partition.setErrorCode(verdict.apply(partition.errorCode())));
+            }
+        }
+        return response;
+    }
+
+    private Verdict verdict(Link link, Request request) {
+        return new Verdict(
+                fence.mayAcknowledge(link, request), Fence.isFinal(link) && listeners.followed(request) == null);
+    }
+
+    private record Verdict(boolean acknowledges, boolean isFinal) {
+        short apply(short error) {
+            if (error == Errors.NONE.code() && !acknowledges) {
+                return Errors.NOT_LEADER_OR_FOLLOWER.code();
+            }
+            return error == Errors.NOT_LEADER_OR_FOLLOWER.code() && isFinal ? Errors.POLICY_VIOLATION.code() : error;
+        }
+    }
+}

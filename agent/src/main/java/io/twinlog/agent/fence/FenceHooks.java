@@ -1,0 +1,57 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.Collectors;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** What the fence's advice calls. Anything thrown here refuses the request. */
+public final class FenceHooks {
+    private FenceHooks() {}
+
+    /** Runs under the partition's lock, so the epoch is the one that the batch will carry. */
+    public static @Nullable Lock append(UnifiedLog log, int leaderEpoch, AppendOrigin origin) {
+        Broker broker = Broker.running();
+        return broker == null || origin != AppendOrigin.CLIENT
+                ? null
+                : broker.service(Fence.class).admit(log.topicPartition(), leaderEpoch);
+    }
+
+    public static Lock deleteRecords(Partition partition) {
+        return Objects.requireNonNull(Broker.running())
+                .service(Fence.class)
+                .admit(partition.topicPartition(), partition.getLeaderEpoch());
+    }
+
+    public static void written(@Nullable Lock admitted) {
+        if (admitted != null) {
+            admitted.unlock();
+        }
+    }
+
+    public static boolean inScope(RequestContext client, AclOperation operation, ResourceType type, String name) {
+        Broker broker = Broker.running();
+        return broker == null || broker.service(Scope.class).allows(client, operation, type, name);
+    }
+
+    public static Set<String> inScope(
+            RequestContext client, AclOperation operation, ResourceType type, Set<String> names) {
+        for (String name : names) {
+            if (!inScope(client, operation, type, name)) {
+                return names.stream()
+                        .filter(each -> inScope(client, operation, type, each))
+                        .collect(Collectors.toCollection(HashSet::new));
+            }
+        }
+        return names;
+    }
+}

@@ -1,0 +1,53 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.network.Request;
+
+/**
+ * Narrows what the ACLs allow, so that each of Kafka's requests refuses in its own way: nobody reads or writes
+ * Twinlog's topics, and a following listener serves only what moves with its link.
+ */
+final class Scope {
+    private final Listeners listeners;
+
+    Scope(Broker broker, Listeners listeners) {
+        this.listeners = listeners;
+        broker.requests().after(ApiKeys.METADATA, Scope::markInternal);
+    }
+
+    boolean allows(RequestContext client, AclOperation operation, ResourceType type, String name) {
+        if (name == null || (type != ResourceType.TOPIC && type != ResourceType.GROUP)) {
+            return true;
+        }
+        Link link = listeners.followed(client.listenerName.value());
+        if (type == ResourceType.GROUP) {
+            return link == null || link.spec().coversGroup(name);
+        }
+        if (link != null) {
+            return link.spec().coversTopic(name);
+        }
+        return !Internal.isTwinlogs(name)
+                || (operation != AclOperation.READ
+                        && operation != AclOperation.WRITE
+                        && operation != AclOperation.DELETE);
+    }
+
+    /** Keeps Twinlog's topics out of subscriptions by pattern. */
+    private static AbstractResponse markInternal(Request request, AbstractResponse response) {
+        for (MetadataResponseTopic topic : ((MetadataResponse) response).data().topics()) {
+            if (topic.name() != null && Internal.isTwinlogs(topic.name())) {
+                topic.setIsInternal(true);
+            }
+        }
+        return response;
+    }
+}

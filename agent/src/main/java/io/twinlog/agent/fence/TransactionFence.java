@@ -1,0 +1,93 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a link's transactions from beginning or ending on a cluster that does not write it. */
+final class TransactionFence {
+    private final Broker broker;
+    private final Fence fence;
+    private final Listeners listeners;
+
+    TransactionFence(Broker broker, Fence fence, Listeners listeners) {
+        this.broker = broker;
+        this.fence = fence;
+        this.listeners = listeners;
+    }
+
+    void register() {
+        TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
+        broker.requests().after(ApiKeys.END_TXN, this::ended);
+    }
+
+    private boolean refuse(Request request) {
+        Link closed = closedLink(request);
+        if (closed == null) {
+            return false;
+        }
+        // A final error for a transaction's end would hide its outcome.
+        boolean isFinal = Fence.isFinal(closed)
+                && listeners.followed(request) == null
+                && request.header().apiKey() != ApiKeys.END_TXN;
+        broker.requests()
+                .fail(request, (isFinal ? Errors.POLICY_VIOLATION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception());
+        return true;
+    }
+
+    /** Unlike a write, a commit may be decided after the final point, so a fenced cluster acknowledges none. */
+    private AbstractResponse ended(Request request, AbstractResponse response) {
+        return ((EndTxnResponse) response).error() == Errors.NONE && closedLink(request) != null
+                ? request.body().getErrorResponse(0, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
+                : response;
+    }
+
+    /** A link that the request may belong to, and that this broker may not write. */
+    private @Nullable Link closedLink(Request request) {
+        TransactionRequest transaction = TransactionRequest.of(request);
+        if (transaction == null) {
+            return null;
+        }
+        Link followed = listeners.followed(request);
+        if (followed != null) {
+            return fence.takesWrites(followed) ? null : followed;
+        }
+        for (Link link : broker.view().links()) {
+            if (!fence.takesWrites(link) && mayBelong(transaction, link)) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    private boolean mayBelong(TransactionRequest transaction, Link link) {
+        Set<String> topics = new HashSet<>(transaction.topics());
+        broker.requests()
+                .apis()
+                .txnCoordinator()
+                .transactionManager()
+                .getTransactionMetadata(transaction.id())
+                .ifPresent(open -> open.inLock(() -> topics.addAll(open.topicPartitions().stream()
+                        .map(TopicPartition::topic)
+                        .toList())));
+        topics.removeIf(Internal::isInternal);
+        if (!topics.isEmpty()) {
+            return topics.stream().anyMatch(link.spec()::coversTopic);
+        }
+        // An ID that names no topic yet may be another's, so a partial link delays it only for the moment of a flip.
+        return link.spec().topics().equals(NameFilter.ALL)
+                || link.phase() == Phase.FENCED
+                || link.phase() == Phase.PROMOTING;
+    }
+}

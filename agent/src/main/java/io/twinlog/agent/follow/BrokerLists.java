@@ -1,0 +1,55 @@
+package io.twinlog.agent.follow;
+
+import java.util.List;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Edits the brokers that a Metadata response names. */
+final class BrokerLists {
+    /** Far from real IDs, and from those near the top that older Java clients give their coordinators. */
+    private static final int ALIAS_OFFSET = 1_000_000_000;
+
+    private BrokerLists() {}
+
+    /**
+     * Adds the other cluster's brokers, as leaders of nothing. A client that knows them turns to them as soon as the
+     * rest are gone; one that does not may wait five minutes before it tries its bootstrap servers again.
+     */
+    static void addSpares(Request request, MetadataResponse response, List<Node> spares) {
+        if (isAdmin(request.header().clientId())) {
+            return;
+        }
+        var brokers = response.data().brokers();
+        for (Node spare : spares) {
+            int id = brokers.find(spare.id()) == null ? spare.id() : ALIAS_OFFSET + spare.id() % ALIAS_OFFSET;
+            if (brokers.find(id) == null) {
+                brokers.add(new MetadataResponseBroker()
+                        .setNodeId(id)
+                        .setHost(spare.host())
+                        .setPort(spare.port())
+                        .setRack(spare.rack()));
+            }
+        }
+    }
+
+    /** Leaves one broker, and no leaders. The partitions stay, so that no group rebalances over them. */
+    static void keepOnly(int brokerId, MetadataResponse response) {
+        MetadataResponseData data = response.data().setControllerId(MetadataResponse.NO_CONTROLLER_ID);
+        data.brokers().removeIf(broker -> broker.nodeId() != brokerId);
+        data.topics()
+                .forEach(topic -> topic.partitions()
+                        .forEach(partition -> partition
+                                .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
+                                .setLeaderId(MetadataResponse.NO_LEADER_ID)));
+    }
+
+    /** Only saves retries: an admin client that is not recognised is turned away by the standby, and goes on. */
+    private static boolean isAdmin(@Nullable String clientId) {
+        return clientId != null && (clientId.startsWith("adminclient-") || clientId.endsWith("-admin"));
+    }
+}

@@ -1,0 +1,154 @@
+package io.twinlog.agent.follow;
+
+import io.twinlog.core.link.Link;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import kafka.server.KafkaApis;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Answers for the other cluster, from the last view of it and under this cluster's copy of the client's ACLs. */
+final class Directions {
+    private final KafkaApis apis;
+
+    Directions(KafkaApis apis) {
+        this.apis = apis;
+    }
+
+    /** Null if only the writer itself can answer. */
+    @Nullable
+    AbstractResponse answer(Request request, Link link, PeerLayout peer) {
+        if (peer.brokers(listener(request)).isEmpty()) {
+            return null;
+        }
+        return request.body() instanceof MetadataRequest metadata
+                ? metadata(request, metadata, link, peer)
+                : coordinators(request, request.body(FindCoordinatorRequest.class), peer);
+    }
+
+    static String listener(Request request) {
+        return request.context().listenerName.value();
+    }
+
+    private MetadataResponse metadata(Request request, MetadataRequest asked, Link link, PeerLayout peer) {
+        List<MetadataResponseTopic> topics = topics(request, asked, peer);
+        List<Node> writers = peer.brokers(listener(request));
+        MetadataResponse response = MetadataResponse.prepareResponse(
+                asked.version(),
+                0,
+                writers,
+                link.spec().peerClusterId(),
+                writers.get(ThreadLocalRandom.current().nextInt(writers.size())).id(),
+                topics,
+                MetadataResponse.AUTHORIZED_OPERATIONS_OMITTED);
+        // Only the writer can create a missing topic, and the client goes there if it knows of nowhere else.
+        boolean mayCreate = asked.allowAutoTopicCreation()
+                && topics.stream().anyMatch(topic -> topic.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        if (!mayCreate) {
+            BrokerLists.addSpares(
+                    request, response, apis.metadataCache().getAliveBrokerNodes(request.context().listenerName));
+        }
+        return response;
+    }
+
+    private List<MetadataResponseTopic> topics(Request request, MetadataRequest asked, PeerLayout peer) {
+        List<MetadataResponseTopic> topics = new ArrayList<>();
+        Set<String> names = new LinkedHashSet<>(asked.isAllTopics() ? peer.topicNames() : Set.of());
+        Set<String> byName = new HashSet<>();
+        for (MetadataRequestTopic topic : asked.isAllTopics()
+                ? List.<MetadataRequestTopic>of()
+                : asked.data().topics()) {
+            boolean byId = !topic.topicId().equals(Uuid.ZERO_UUID);
+            String name = byId ? peer.name(topic.topicId()) : topic.name();
+            if (name == null) {
+                topics.add(failed(Errors.UNKNOWN_TOPIC_ID).setName(null).setTopicId(topic.topicId()));
+            } else if (names.add(name) && !byId) {
+                byName.add(name);
+            }
+        }
+        Set<String> allowed = apis.authHelper()
+                .filterByAuthorized(
+                        request.context(),
+                        AclOperation.DESCRIBE,
+                        ResourceType.TOPIC,
+                        names,
+                        true,
+                        !asked.isAllTopics(),
+                        Function.identity());
+        for (String name : names) {
+            MetadataResponseTopic topic = peer.topic(name);
+            if (allowed.contains(name)) {
+                topics.add(
+                        topic == null
+                                ? failed(Errors.UNKNOWN_TOPIC_OR_PARTITION).setName(name)
+                                : withOperations(request, asked, topic));
+            } else if (byName.contains(name)) {
+                topics.add(failed(Errors.TOPIC_AUTHORIZATION_FAILED).setName(name));
+            } else if (!asked.isAllTopics() && topic != null) {
+                topics.add(
+                        failed(Errors.TOPIC_AUTHORIZATION_FAILED).setName(null).setTopicId(topic.topicId()));
+            }
+        }
+        return topics;
+    }
+
+    private MetadataResponseTopic withOperations(Request request, MetadataRequest asked, MetadataResponseTopic topic) {
+        return asked.data().includeTopicAuthorizedOperations()
+                ? topic.setTopicAuthorizedOperations(
+                        apis.authHelper().authorizedOperations(request, new Resource(ResourceType.TOPIC, topic.name())))
+                : topic;
+    }
+
+    private static MetadataResponseTopic failed(Errors error) {
+        return new MetadataResponseTopic().setErrorCode(error.code());
+    }
+
+    private @Nullable AbstractResponse coordinators(Request request, FindCoordinatorRequest asked, PeerLayout peer) {
+        CoordinatorType type = CoordinatorType.forId(asked.data().keyType());
+        boolean group = type == CoordinatorType.GROUP;
+        String topic = group ? Topic.GROUP_METADATA_TOPIC_NAME : Topic.TRANSACTION_STATE_TOPIC_NAME;
+        if (type == CoordinatorType.SHARE || !peer.topicNames().contains(topic)) {
+            return null;
+        }
+        boolean batched = asked.version() >= FindCoordinatorRequest.MIN_BATCHED_VERSION;
+        List<Coordinator> found = new ArrayList<>();
+        for (String key :
+                batched ? asked.data().coordinatorKeys() : List.of(asked.data().key())) {
+            Optional<Node> node = peer.coordinator(listener(request), topic, key);
+            Errors error = node.isPresent() ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE;
+            ResourceType resource = group ? ResourceType.GROUP : ResourceType.TRANSACTIONAL_ID;
+            if (!apis.authHelper().authorize(request.context(), AclOperation.DESCRIBE, resource, key)) {
+                error = group ? Errors.GROUP_AUTHORIZATION_FAILED : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+            }
+            Node shown = error == Errors.NONE ? node.orElseThrow() : Node.noNode();
+            if (!batched) {
+                return FindCoordinatorResponse.prepareOldResponse(error, shown);
+            }
+            found.add(FindCoordinatorResponse.prepareCoordinatorResponse(error, key, shown));
+        }
+        return new FindCoordinatorResponse(new FindCoordinatorResponseData().setCoordinators(found));
+    }
+}

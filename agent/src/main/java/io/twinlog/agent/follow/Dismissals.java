@@ -1,0 +1,102 @@
+package io.twinlog.agent.follow;
+
+import io.twinlog.agent.broker.Requests;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.producers.Recent;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListGroupsResponse;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
+import org.apache.kafka.network.Request;
+
+/** Turns clients away in the manner that makes each of them look for the writer. */
+final class Dismissals {
+    private static final int MAX_CONNECTIONS = 100_000;
+    private static final long SAME_VISIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** The Java consumer repeats a refused Fetch with no pause. */
+    private static final Duration FETCH_PAUSE = Duration.ofMillis(100);
+
+    private final Requests requests;
+    private final Loop loop;
+    private final Recent<String, Long> toldNanos = new Recent<>(MAX_CONNECTIONS);
+    private final Recent<String, Boolean> strangers = new Recent<>(MAX_CONNECTIONS);
+
+    Dismissals(Requests requests, Loop loop) {
+        this.requests = requests;
+        this.loop = loop;
+    }
+
+    void greeted(Request request, boolean served) {
+        if (!served) {
+            strangers.put(request.context().connectionId, true);
+        }
+    }
+
+    /** Whether the connection may date from a time when this cluster served its clients. */
+    boolean wasServed(Request request) {
+        return strangers.get(request.context().connectionId) == null;
+    }
+
+    /** Notes that a connection's client is told to leave, and returns whether it was told just before. */
+    boolean toldAgain(Request request) {
+        long now = System.nanoTime();
+        Long before = toldNanos.put(request.context().connectionId, now);
+        return before != null && now - before < SAME_VISIT_NANOS;
+    }
+
+    /**
+     * Answers with an error first: librdkafka looks for its coordinator again only after one.
+     *
+     * @param hangUp whether to close the connection if the client comes back on it
+     */
+    void refuse(Request request, Errors error, boolean hangUp) {
+        FetchRequest fetch = request.body() instanceof FetchRequest body ? body : null;
+        if (fetch != null && !fetch.metadata().isFull()) {
+            // Only a full request names the partitions to refuse.
+            requests.fail(request, Errors.FETCH_SESSION_ID_NOT_FOUND.exception());
+            return;
+        }
+        boolean again = toldAgain(request);
+        if (again && hangUp) {
+            hangUp(request);
+        } else if (fetch != null) {
+            loop.schedule(again ? FETCH_PAUSE : Duration.ZERO, () -> requests.respond(request, refused(fetch, error)));
+        } else {
+            requests.fail(request, error.exception());
+        }
+    }
+
+    void hangUp(Request request) {
+        requests.apis().requestChannel().closeConnection(request, Map.of());
+    }
+
+    /** The writer's brokers list everything, so the standby's add nothing. */
+    void listNothing(Request request) {
+        requests.respond(
+                request,
+                request.header().apiKey() == ApiKeys.LIST_GROUPS
+                        ? new ListGroupsResponse(new ListGroupsResponseData())
+                        : new ListTransactionsResponse(new ListTransactionsResponseData()));
+    }
+
+    private static FetchResponse refused(FetchRequest fetch, Errors error) {
+        return FetchResponse.of(new FetchResponseData()
+                .setResponses(fetch.data().topics().stream()
+                        .map(topic -> new FetchableTopicResponse()
+                                .setTopic(topic.topic())
+                                .setTopicId(topic.topicId())
+                                .setPartitions(topic.partitions().stream()
+                                        .map(partition -> FetchResponse.partitionResponse(partition.partition(), error))
+                                        .toList()))
+                        .toList()));
+    }
+}

@@ -1,0 +1,168 @@
+package io.twinlog.agent.follow;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.Listeners;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Route;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.network.Request;
+
+/** Moves the clients of following listeners to whichever cluster writes their link. */
+public final class Following implements Component {
+    private final Broker broker;
+    private final Listeners listeners;
+    private final Loop watching;
+    private final WaitingRoom room;
+    private final Dismissals dismissals;
+    private final Directions directions;
+    private final Map<UUID, Watch> watches = new ConcurrentHashMap<>();
+
+    public Following(Broker broker) {
+        this.broker = broker;
+        listeners = new Listeners(broker);
+        watching = broker.threads().loop("follow");
+        room = new WaitingRoom(broker.requests(), broker.threads().loop("waiting-room"));
+        dismissals = new Dismissals(broker.requests(), watching);
+        directions = new Directions(broker.requests().apis());
+        for (ApiKeys api : ApiKeys.values()) {
+            broker.requests().before(api, this::intercept);
+        }
+        broker.requests().after(ApiKeys.METADATA, this::listPeer);
+        LocalLayouts layouts = new LocalLayouts(broker, listeners);
+        Stranding stranding = new Stranding(broker, listeners);
+        broker.calls().serve(DescribeForClients.class, Access.NODE, (call, caller) -> {
+            stranding.peerCalled(call.link(), caller);
+            return layouts.describe(call);
+        });
+        broker.health().register((link, report) -> report.problems().addAll(stranding.problems(link, watch(link))));
+    }
+
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        watches.keySet()
+                .retainAll(view.links().stream().map(link -> link.spec().id()).toList());
+        view.links().stream()
+                .filter(link -> !link.spec().followingListeners().isEmpty())
+                .forEach(this::watch);
+    }
+
+    private Watch watch(Link link) {
+        return watches.computeIfAbsent(link.spec().id(), id -> new Watch(broker, watching, link));
+    }
+
+    private boolean intercept(Request request) {
+        Link link = listeners.followed(request);
+        if (link == null) {
+            return false;
+        }
+        Route route = watch(link).route(link);
+        if (request.body() instanceof ApiVersionsRequest hello) {
+            dismissals.greeted(request, route.servesReads());
+            return greet(request, hello.data(), link, route);
+        }
+        if (route.servesReads()) {
+            return route == Route.PAUSED && request.header().apiKey() == ApiKeys.PRODUCE && await(request, route);
+        }
+        Kind kind = Kind.of(request);
+        // A coordinator's request is never kept: its client may repeat it, and the first would then arrive late.
+        boolean waits = route == Route.WAITING && kind != Kind.ANYWHERE && kind != Kind.COORDINATOR;
+        return (waits && await(request, route)) || turnAway(request, kind, link, route);
+    }
+
+    private boolean greet(Request request, ApiVersionsRequestData hello, Link link, Route route) {
+        if (route == Route.AWAY) {
+            // Clients prefer any broker that they are connected to, so this one must look dead.
+            dismissals.hangUp(request);
+            return true;
+        }
+        if (broker.clusterId().equals(hello.clusterId())
+                || link.spec().peerClusterId().equals(hello.clusterId())) {
+            hello.setClusterId(null).setNodeId(-1);
+        }
+        return false;
+    }
+
+    private boolean await(Request request, Route route) {
+        return room.keep(request, () -> {
+            Link link = listeners.followed(request);
+            return link == null || watch(link).route(link) != route;
+        });
+    }
+
+    private boolean turnAway(Request request, Kind kind, Link link, Route route) {
+        PeerLayout peer = watch(link).peer();
+        // The Java client keeps its socket for a node ID even when the ID moves to another address.
+        boolean hangUp = route != Route.PEER
+                || peer.broker(Directions.listener(request), broker.brokerId()).isPresent();
+        switch (kind) {
+            case ANYWHERE -> {
+                return false;
+            }
+            case DIRECTIONS -> {
+                return direct(request, link, route, peer);
+            }
+            case LEADER -> dismissals.refuse(request, Errors.NOT_LEADER_OR_FOLLOWER, hangUp);
+            case COORDINATOR -> dismissals.refuse(request, Errors.NOT_COORDINATOR, hangUp);
+            case LISTING -> list(request, hangUp);
+            case OTHER -> dismissals.hangUp(request);
+        }
+        return true;
+    }
+
+    /** With equal node IDs, a socket from before the flip may carry a request meant for the writer's broker. */
+    private void list(Request request, boolean ambiguous) {
+        if (ambiguous && dismissals.wasServed(request)) {
+            dismissals.hangUp(request);
+        } else {
+            dismissals.listNothing(request);
+        }
+    }
+
+    private boolean direct(Request request, Link link, Route route, PeerLayout peer) {
+        if (route == Route.AWAY
+                && request.body() instanceof MetadataRequest asked
+                && !peer.brokers(Directions.listener(request)).isEmpty()
+                && !dismissals.toldAgain(request)) {
+            asked.data().setAllowAutoTopicCreation(false);
+            return false;
+        }
+        AbstractResponse answer = route == Route.PEER ? directions.answer(request, link, peer) : null;
+        if (answer == null) {
+            dismissals.hangUp(request);
+        } else {
+            broker.requests().apis().requestHelper().sendMaybeThrottle(request, answer);
+        }
+        return true;
+    }
+
+    private AbstractResponse listPeer(Request request, AbstractResponse response) {
+        Link link = listeners.followed(request);
+        MetadataResponse metadata = (MetadataResponse) response;
+        if (link == null || !broker.clusterId().equals(metadata.clusterId())) {
+            return response;
+        }
+        Watch watch = watch(link);
+        boolean away = watch.route(link) == Route.AWAY;
+        if (away) {
+            BrokerLists.keepOnly(broker.brokerId(), metadata);
+        }
+        if (away || watch.peerAnswers()) {
+            BrokerLists.addSpares(request, metadata, watch.peer().brokers(Directions.listener(request)));
+        }
+        return response;
+    }
+}

@@ -1,0 +1,101 @@
+package io.twinlog.agent.follow;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Route;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps what one link's following listeners go by: a recent view of the other cluster, and the state of the lease. */
+final class Watch {
+    private static final Duration TICK = Duration.ofMillis(20);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final long STEADY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A flip is over well within this, and a longer wait is an outage that needs no hurry. */
+    private static final long HURRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LEASE_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Broker broker;
+    private final Loop loop;
+    private final UUID id;
+    private final String name;
+    private volatile Heard heard;
+    private volatile long leaseExpectedNanos = System.nanoTime();
+    private long routedNanos = System.nanoTime();
+    private long askedNanos = System.nanoTime() - STEADY_NANOS;
+    private boolean asking;
+
+    private record Heard(PeerLayout layout, int writes, long nanos) {
+        boolean isFresh() {
+            return System.nanoTime() - nanos < FRESH_NANOS;
+        }
+    }
+
+    Watch(Broker broker, Loop loop, Link link) {
+        this.broker = broker;
+        this.loop = loop;
+        id = link.spec().id();
+        name = link.name();
+        heard = new Heard(PeerLayout.UNKNOWN, -1, System.nanoTime() - FRESH_NANOS);
+        loop.execute(this::tick);
+    }
+
+    Route route(Link link) {
+        Route.Lease lease = Route.Lease.LOST;
+        if (link.phase().takesWrites() && broker.service(Leases.class).holds(link)) {
+            lease = Route.Lease.HELD;
+        } else if (System.nanoTime() - leaseExpectedNanos < LEASE_GRACE_NANOS) {
+            lease = Route.Lease.AWAITED;
+        }
+        Heard last = heard;
+        return Route.of(link.state(), lease, last.isFresh() ? last.writes() : -1);
+    }
+
+    PeerLayout peer() {
+        return heard.layout();
+    }
+
+    boolean peerAnswers() {
+        return heard.isFresh();
+    }
+
+    private void tick() {
+        Link link = broker.view().link(name);
+        if (link == null || !link.spec().id().equals(id)) {
+            return;
+        }
+        loop.schedule(TICK, this::tick);
+        long now = System.nanoTime();
+        Route route = route(link);
+        if (route == Route.HERE || !link.phase().takesWrites()) {
+            leaseExpectedNanos = now;
+        }
+        if (route == Route.HERE || route == Route.PEER) {
+            routedNanos = now;
+        }
+        boolean hurry = routedNanos != now && now - routedNanos < HURRY_NANOS && peerAnswers();
+        if (!asking && (hurry || now - askedNanos >= STEADY_NANOS)) {
+            asking = true;
+            askedNanos = now;
+            broker.network()
+                    .call(Address.peer(link.spec()), new DescribeForClients(name, id, peer().digest), CALL_TIMEOUT)
+                    .whenCompleteAsync(this::answered, loop);
+        }
+    }
+
+    /** A failure only lets the view go stale: status reports an unreachable peer. */
+    private void answered(DescribeForClients.@Nullable Answer answer, @Nullable Throwable failure) {
+        asking = false;
+        if (answer != null) {
+            PeerLayout layout = answer.layout() == null ? peer() : PeerLayout.of(answer.digest(), answer.layout());
+            heard = new Heard(layout, answer.writes(), System.nanoTime());
+        }
+    }
+}

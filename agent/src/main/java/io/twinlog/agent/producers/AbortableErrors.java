@@ -1,0 +1,84 @@
+package io.twinlog.agent.producers;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.fence.Acknowledgements;
+import io.twinlog.core.link.Link;
+import java.util.Set;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's leader cannot tell a producer from before a flip from a zombie, and refuses both with errors that end
+ * them. On a promoted cluster it asks them to abort instead; the coordinator, which can tell, then fences the zombie.
+ */
+final class AbortableErrors {
+    private static final Set<Errors> FATAL = Set.of(
+            Errors.INVALID_PRODUCER_EPOCH,
+            Errors.PRODUCER_FENCED,
+            Errors.INVALID_PRODUCER_ID_MAPPING,
+            Errors.INVALID_TXN_STATE);
+
+    private final Broker broker;
+
+    AbortableErrors(Broker broker) {
+        this.broker = broker;
+    }
+
+    void register() {
+        broker.requests().after(ApiKeys.PRODUCE, this::produced);
+        broker.requests().after(ApiKeys.TXN_OFFSET_COMMIT, this::committed);
+    }
+
+    /** Kafka Streams rebuilds its tasks and goes on when it is fenced, but stops when it is asked to abort. */
+    static boolean prefersFencing(Request request) {
+        String clientId = request.header().clientId();
+        return clientId != null && clientId.contains("-StreamThread-");
+    }
+
+    private AbstractResponse produced(Request request, AbstractResponse response) {
+        if (request.body(ProduceRequest.class).transactionalId() == null) {
+            return response;
+        }
+        LinkView view = broker.view();
+        for (TopicProduceResponse topic : ((ProduceResponse) response).data().responses()) {
+            for (PartitionProduceResponse partition : topic.partitionResponses()) {
+                if (isFatal(partition.errorCode())
+                        && softens(request, view.linkOfTopic(Acknowledgements.topicName(view, topic)))) {
+                    partition.setErrorCode(Errors.TRANSACTION_ABORTABLE.code()).setErrorMessage(null);
+                }
+            }
+        }
+        return response;
+    }
+
+    private AbstractResponse committed(Request request, AbstractResponse response) {
+        String group = request.body(TxnOffsetCommitRequest.class).data().groupId();
+        for (var topic : ((TxnOffsetCommitResponse) response).data().topics()) {
+            for (var partition : topic.partitions()) {
+                if (isFatal(partition.errorCode())
+                        && softens(request, broker.view().linkOfGroup(group))) {
+                    partition.setErrorCode(Errors.TRANSACTION_ABORTABLE.code());
+                }
+            }
+        }
+        return response;
+    }
+
+    private static boolean isFatal(short error) {
+        return FATAL.contains(Errors.forCode(error));
+    }
+
+    private boolean softens(Request request, @Nullable Link link) {
+        return link != null && !prefersFencing(request) && Handover.wasPromoted(broker.view(), link);
+    }
+}

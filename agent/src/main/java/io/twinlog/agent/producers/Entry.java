@@ -1,0 +1,86 @@
+package io.twinlog.agent.producers;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Marking;
+import io.twinlog.core.producers.TransactionalId;
+import io.twinlog.core.producers.TransactionalId.State;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.server.common.TransactionVersion;
+
+/**
+ * A copy of what Kafka holds for a transactional ID.
+ *
+ * @param topics those in its open transaction
+ */
+record Entry(
+        String name,
+        TransactionalId id,
+        int timeoutMs,
+        long updatedMs,
+        TransactionVersion version,
+        Set<String> topics) {
+
+    static Entry of(TransactionMetadata kafkas) {
+        return kafkas.inLock(() -> new Entry(
+                kafkas.transactionalId(),
+                new TransactionalId(
+                        kafkas.producerId(),
+                        kafkas.prevProducerId(),
+                        kafkas.producerEpoch(),
+                        state(kafkas.state()),
+                        kafkas.clientTransactionVersion().supportsEpochBump(),
+                        Marking.decode(kafkas.txnStartTimestamp())),
+                kafkas.txnTimeoutMs(),
+                kafkas.txnLastUpdateTimestamp(),
+                kafkas.clientTransactionVersion(),
+                kafkas.topicPartitions().stream().map(TopicPartition::topic).collect(Collectors.toSet())));
+    }
+
+    private static State state(TransactionState kafkas) {
+        return switch (kafkas) {
+            case EMPTY, DEAD -> State.EMPTY;
+            case ONGOING, PREPARE_EPOCH_FENCE -> State.OPEN;
+            case PREPARE_COMMIT, PREPARE_ABORT -> State.ENDING;
+            case COMPLETE_COMMIT -> State.COMMITTED;
+            case COMPLETE_ABORT -> State.ABORTED;
+        };
+    }
+
+    Entry with(TransactionalId changed) {
+        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of());
+    }
+
+    /** Only for an idle entry with a mark. */
+    TransactionMetadata toKafkas() {
+        TransactionState state =
+                switch (id.state()) {
+                    case EMPTY -> TransactionState.EMPTY;
+                    case COMMITTED -> TransactionState.COMPLETE_COMMIT;
+                    case ABORTED -> TransactionState.COMPLETE_ABORT;
+                    case OPEN, ENDING -> throw new IllegalStateException("An open transaction never crosses a flip");
+                };
+        return new TransactionMetadata(
+                name,
+                id.producerId(),
+                id.previousProducerId(),
+                -1,
+                id.producerEpoch(),
+                (short) -1,
+                timeoutMs,
+                state,
+                Set.of(),
+                Objects.requireNonNull(id.mark()).encode(),
+                updatedMs,
+                version);
+    }
+
+    boolean isRetiredBy(Link link) {
+        Marking mark = id.mark();
+        return mark != null && mark.retiredBy() == Marking.tag(link.spec().id());
+    }
+}

@@ -1,0 +1,186 @@
+package io.twinlog.agent.producers;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Shadow;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Carries transactional IDs across flips. A promoted cluster writes the old writer's into its own coordinators' log,
+ * each with a {@link Marking}. So the writer's log always holds them all, also those that sleep through a generation, and
+ * a coordinator that moves needs nothing but that log.
+ */
+public final class Handover implements Component {
+    private static final Duration READ_AHEAD_PAUSE = Duration.ofSeconds(1);
+    private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final Broker broker;
+    private final Map<Key, ShadowedIds> shadows = new ConcurrentHashMap<>();
+    private final Map<Key, Settling> settlings = new ConcurrentHashMap<>();
+
+    private record Key(UUID link, int partition) {}
+
+    private record Settling(int band, int coordinatorEpoch, CompletableFuture<Void> done) {}
+
+    public Handover(Broker broker) {
+        this.broker = broker;
+        new ReturningProducers(broker, this).register();
+        broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
+            Link link = broker.awaitLink(call.link());
+            return onEachShard(shard -> Futures.await(settled(link, shard, call.lossy())), List::of);
+        });
+        broker.calls().serve(Steps.RetireTransactions.class, Access.NODE, (call, caller) -> {
+            Retirement retirement = new Retirement(broker, broker.awaitLink(call.link()));
+            return onEachShard(retirement::retire, retirement::aborted);
+        });
+    }
+
+    @Override
+    public void start() {
+        broker.threads().repeat("transactions-shadow", READ_AHEAD_PAUSE, this::readAhead);
+    }
+
+    /** Whether this cluster writes a link because of a flip. */
+    static boolean wasPromoted(LinkView view, Link link) {
+        return link.phase().writerSide() && cuts(view, link).isPresent();
+    }
+
+    private static Optional<Cuts> cuts(LinkView view, Link link) {
+        return view.attachment(link.name(), Cuts.KEY, Cuts.class);
+    }
+
+    /** Makes up, in the background, for a coordinator that may have been offline at the promotion. */
+    boolean isSettled(Link link, String transactionalId) {
+        int partition = Shard.coordinator(broker).partitionFor(transactionalId);
+        try {
+            boolean lossy = cuts(broker.view(), link).map(Cuts::lossy).orElse(true);
+            CompletableFuture<Void> done = settled(link, Shard.loaded(broker, partition), lossy);
+            return done.isDone() && !done.isCompletedExceptionally();
+        } catch (NoAnswer e) {
+            return false;
+        }
+    }
+
+    private CompletableFuture<Void> settled(Link link, Shard shard, boolean lossy) {
+        int band = link.state().localBand();
+        return settlings
+                .compute(
+                        new Key(link.spec().id(), shard.index),
+                        (key, last) -> last != null
+                                        && last.band() == band
+                                        && last.coordinatorEpoch() == shard.epoch()
+                                        && !last.done().isCompletedExceptionally()
+                                ? last
+                                : new Settling(
+                                        band,
+                                        shard.epoch(),
+                                        CompletableFuture.runAsync(
+                                                () -> settle(link, shard, lossy),
+                                                broker.threads().workers())))
+                .done();
+    }
+
+    private void settle(Link link, Shard shard, boolean lossy) {
+        ShadowedIds.Contents theirs = shadow(link, shard.index).readAll();
+        Coverage coverage = broker.service(Coverage.class);
+        PartitionId partition = new PartitionId(Shadow.TRANSACTIONS.pointId(), shard.index);
+        if (coverage.covers(link, partition, theirs.end(), theirs.coordinatorEpoch())) {
+            throw new NoAnswer("the transactions shadow is not yet readable up to the recovery point");
+        }
+        // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID.
+        boolean exact = !lossy && EpochBands.bandOf(shard.epoch()) > EpochBands.bandOf(theirs.coordinatorEpoch());
+        Set<String> names = new HashSet<>(theirs.ids().keySet());
+        shard.entries().stream().filter(entry -> entry.isRetiredBy(link)).forEach(entry -> names.add(entry.name()));
+        shard.replace(names, (name, ours) -> {
+            if (ours != null && !mayReplace(link, ours)) {
+                return null;
+            }
+            ShadowedIds.Logged logged = theirs.ids().get(name);
+            if (logged == null) {
+                return ours == null ? null : ours.with(ours.id().carried(true, true));
+            }
+            Entry last = ours == null || logged.entry().id().supersedesKept() ? logged.entry() : ours;
+            boolean survived = !lossy || coverage.covers(link, partition, logged.offset(), logged.leaderEpoch());
+            return last.with(last.id().carried(exact, survived));
+        });
+    }
+
+    /** An ID in use here always stays. Once the link is open, the dormant shadow may be older than other marks too. */
+    private static boolean mayReplace(Link link, Entry ours) {
+        return link.phase() == Phase.PROMOTING ? ours.id().mark() != null : ours.isRetiredBy(link);
+    }
+
+    private Steps.Coordinated onEachShard(Consumer<Shard> step, Supplier<List<String>> names) {
+        long deadline = System.nanoTime() + STEP_NANOS;
+        Set<Integer> done = ConcurrentHashMap.newKeySet();
+        Futures.await(Futures.all(Shard.led(broker).keySet().stream()
+                .map(index -> CompletableFuture.runAsync(
+                        () -> {
+                            if (succeeds(() -> step.accept(Shard.loaded(broker, index)), deadline)) {
+                                done.add(index);
+                            }
+                        },
+                        broker.threads().workers()))
+                .toList()));
+        return new Steps.Coordinated(done, Shard.partitions(broker).size(), names.get());
+    }
+
+    private static boolean succeeds(Runnable attempt, long deadline) {
+        while (true) {
+            try {
+                attempt.run();
+                return true;
+            } catch (NoAnswer e) {
+                if (System.nanoTime() - deadline > 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(RETRY_NANOS);
+            }
+        }
+    }
+
+    private ShadowedIds shadow(Link link, int partition) {
+        return shadows.computeIfAbsent(
+                new Key(link.spec().id(), partition), key -> new ShadowedIds(broker, link, partition));
+    }
+
+    private void readAhead() {
+        Set<Integer> led = Shard.led(broker).keySet();
+        List<Link> standby = broker.links().stream()
+                .filter(link -> !link.phase().writerSide())
+                .toList();
+        List<UUID> standbyIds = standby.stream().map(link -> link.spec().id()).toList();
+        List<UUID> allIds =
+                broker.links().stream().map(link -> link.spec().id()).toList();
+        shadows.keySet().removeIf(key -> !standbyIds.contains(key.link()) || !led.contains(key.partition()));
+        settlings.keySet().removeIf(key -> !allIds.contains(key.link()));
+        for (Link link : standby) {
+            // One shadow partition without a leader must not keep the others from being read.
+            led.forEach(partition -> succeeds(shadow(link, partition)::catchUp, System.nanoTime()));
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package io.twinlog.agent.producers;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.fence.TransactionRequest;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Interruption;
+import io.twinlog.core.producers.Recent;
+import io.twinlog.core.producers.TransactionalId;
+import io.twinlog.core.producers.TransactionalId.Standing;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionStateManagerConfig;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.common.RequestLocal;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+import scala.runtime.BoxedUnit;
+
+/**
+ * Answers transactional producers from before a flip. Kafka alone would fence them all, which ends the application; the
+ * live one is told to abort instead, and gets a new producer ID with its abort.
+ */
+final class ReturningProducers {
+    private static final int MAX_REMEMBERED = 100_000;
+    private static final int DEFAULT_TIMEOUT_MS = 60_000;
+    /** From this version of EndTxn on, the answer carries the producer's next ID and epoch. */
+    private static final short END_GIVES_IDENTITY = 5;
+
+    private final Broker broker;
+    private final Handover handover;
+    /** For a producer whose new ID was lost on its way. Kafka's memory of the same lasts no longer. */
+    private final Recent<Identity, Long> renewed = new Recent<>(MAX_REMEMBERED);
+
+    private record Identity(String name, long producerId, short epoch) {
+        static Identity of(TransactionRequest asked) {
+            return new Identity(asked.id(), asked.producerId(), asked.producerEpoch());
+        }
+    }
+
+    ReturningProducers(Broker broker, Handover handover) {
+        this.broker = broker;
+        this.handover = handover;
+    }
+
+    void register() {
+        TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::intercept));
+        new AbortableErrors(broker).register();
+    }
+
+    private boolean intercept(Request request) {
+        TransactionRequest asked = TransactionRequest.of(request);
+        if (asked == null || asked.producerId() < 0) {
+            return false;
+        }
+        var state = Shard.coordinator(broker).transactionManager().getTransactionState(asked.id());
+        if (state.isLeft()) {
+            return false;
+        }
+        Option<CoordinatorEpochAndTxnMetadata> found = state.toOption().get();
+        Entry entry = found.isEmpty() ? null : Entry.of(found.get().transactionMetadata());
+        if (entry != null && entry.id().mark() == null) {
+            return entry.id().producerId() != asked.producerId() && repeatRenewal(request, asked, entry.id());
+        }
+        return isAuthorized(request, asked) && receive(request, asked, entry);
+    }
+
+    private boolean receive(Request request, TransactionRequest asked, @Nullable Entry entry) {
+        LinkView view = broker.view();
+        List<Link> promoted = view.links().stream()
+                .filter(link -> Handover.wasPromoted(view, link))
+                .toList();
+        for (Link link : promoted) {
+            if ((entry == null || entry.isRetiredBy(link)) && !handover.isSettled(link, asked.id())) {
+                return fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            }
+        }
+        if (entry == null) {
+            // The ID was first used in the records that a failover lost.
+            return !promoted.isEmpty() && mustAbort(request, asked, null);
+        }
+        Interruption interruption = entry.id().interruption();
+        if (interruption == null) {
+            return false;
+        }
+        Standing standing = entry.id().standing(asked.producerId(), asked.producerEpoch());
+        if (standing == Standing.COMMITTED
+                && request.body().data() instanceof EndTxnRequestData end
+                && end.committed()) {
+            return give(request, entry.id().producerId(), (short) (interruption.liveFrom() + 1));
+        }
+        return standing != Standing.FENCED && mustAbort(request, asked, entry);
+    }
+
+    /** Each of these errors is the only one after which all the tested clients both abort and take a new ID. */
+    private boolean mustAbort(Request request, TransactionRequest asked, @Nullable Entry entry) {
+        if (AbortableErrors.prefersFencing(request)) {
+            return false;
+        }
+        if (request.body().data() instanceof InitProducerIdRequestData init) {
+            return renew(request, asked, entry, init.transactionTimeoutMs());
+        }
+        if (!(request.body().data() instanceof EndTxnRequestData end)) {
+            return fail(request, Errors.UNKNOWN_PRODUCER_ID);
+        }
+        boolean givesIdentity = request.header().apiVersion() >= END_GIVES_IDENTITY;
+        if (end.committed()) {
+            return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : Errors.UNKNOWN_PRODUCER_ID);
+        }
+        int longest = broker.server().config().getInt(TransactionStateManagerConfig.TRANSACTIONS_MAX_TIMEOUT_MS_CONFIG);
+        return givesIdentity
+                ? renew(
+                        request,
+                        asked,
+                        entry,
+                        Math.min(longest, entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs()))
+                : give(request, -1, (short) -1);
+    }
+
+    /** Names the entry as it was judged, so that a new instance that comes between wins. */
+    private boolean renew(Request request, TransactionRequest asked, @Nullable Entry entry, int timeoutMs) {
+        long expectedId = entry == null ? asked.producerId() : entry.id().producerId();
+        Shard.coordinator(broker)
+                .handleInitProducerId(
+                        asked.id(),
+                        timeoutMs,
+                        false,
+                        false,
+                        Option.apply(new ProducerIdAndEpoch(expectedId, TransactionalId.CLOSED_EPOCH)),
+                        result -> {
+                            if (result.error() == Errors.NONE) {
+                                renewed.put(Identity.of(asked), result.producerId());
+                                give(request, result.producerId(), result.producerEpoch());
+                            } else {
+                                fail(request, result.error());
+                            }
+                            return BoxedUnit.UNIT;
+                        },
+                        RequestLocal.noCaching());
+        // Kafka wakes the followers' fetches only after requests that it has handled itself.
+        broker.server().replicaManager().tryCompleteActions();
+        return true;
+    }
+
+    private boolean repeatRenewal(Request request, TransactionRequest asked, TransactionalId now) {
+        boolean renews = request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID
+                || (request.body().data() instanceof EndTxnRequestData end && !end.committed());
+        return renews
+                && now.state() == TransactionalId.State.EMPTY
+                && now.producerEpoch() == 0
+                && Objects.equals(renewed.get(Identity.of(asked)), now.producerId())
+                && isAuthorized(request, asked)
+                && give(request, now.producerId(), now.producerEpoch());
+    }
+
+    private boolean isAuthorized(Request request, TransactionRequest asked) {
+        return broker.requests()
+                .apis()
+                .authHelper()
+                .authorize(request.context(), AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, asked.id());
+    }
+
+    private boolean give(Request request, long producerId, short epoch) {
+        broker.requests()
+                .respond(
+                        request,
+                        request.header().apiKey() == ApiKeys.END_TXN
+                                ? new EndTxnResponse(new EndTxnResponseData()
+                                        .setProducerId(producerId)
+                                        .setProducerEpoch(epoch))
+                                : new InitProducerIdResponse(new InitProducerIdResponseData()
+                                        .setProducerId(producerId)
+                                        .setProducerEpoch(epoch)));
+        return true;
+    }
+
+    private boolean fail(Request request, Errors error) {
+        broker.requests().fail(request, error.exception());
+        return true;
+    }
+}

@@ -1,0 +1,10 @@
+package io.twinlog.core.producers;
+
+/**
+ * What is known of a producer that may have been inside a transaction at a cut.
+ *
+ * @param liveFrom the lowest producer epoch that the live instance can hold; -1 for the previous ID's last epoch
+ * @param committed whether the transaction of that epoch committed and survived
+ * @param anyProducer whether the live instance may hold a producer ID that was lost at the cut
+ */
+public record Interruption(short liveFrom, boolean committed, boolean anyProducer) {}

@@ -1,0 +1,116 @@
+package io.twinlog.core.producers;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator holds for one transactional ID.
+ *
+ * @param epochPerTransaction whether each transaction's end raises the producer epoch (transaction version 2)
+ * @param mark null while the ID is in use on the cluster that holds this entry
+ */
+public record TransactionalId(
+        long producerId,
+        long previousProducerId,
+        short producerEpoch,
+        State state,
+        boolean epochPerTransaction,
+        @Nullable Marking mark) {
+
+    /** No client ever holds this epoch, so Kafka itself refuses all of them, and issues a new producer ID next. */
+    public static final short CLOSED_EPOCH = Short.MAX_VALUE;
+
+    private static final short LAST_CLIENT_EPOCH = CLOSED_EPOCH - 1;
+    /** From here on, the records lost at a failover may have used up the epochs, and changed the producer ID. */
+    private static final short NEARLY_USED_UP = 24_576;
+
+    public enum State {
+        EMPTY,
+        OPEN,
+        ENDING,
+        COMMITTED,
+        ABORTED
+    }
+
+    /** What a producer from before the flip is told. */
+    public enum Standing {
+        /** A later instance had taken over. */
+        FENCED,
+        /** Its last transaction committed and survived the cut. */
+        COMMITTED,
+        /** It may have begun something that is gone, so it must abort and take a new producer ID. */
+        MUST_ABORT
+    }
+
+    /**
+     * This entry of the old writer, as the promoted cluster holds it.
+     *
+     * @param exact whether the producer can have done nothing more than this entry shows, and may keep its ID
+     * @param survived whether the cut kept everything up to this entry
+     */
+    public TransactionalId carried(boolean exact, boolean survived) {
+        if (mark != null && mark.interruption() != null) {
+            Interruption earlier = mark.interruption();
+            return closed(new Interruption(earlier.liveFrom(), earlier.committed(), earlier.anyProducer() || !exact));
+        }
+        if (exact && isIdle()) {
+            return with(new Marking(Marking.CARRIED, null));
+        }
+        boolean ended = state != State.EMPTY && state != State.OPEN;
+        return closed(new Interruption(
+                (short) (ended && epochPerTransaction ? producerEpoch - 1 : producerEpoch),
+                state == State.COMMITTED && (survived || mark != null),
+                !exact && producerEpoch >= NEARLY_USED_UP));
+    }
+
+    /** This entry, set aside by a cluster that has stopped writing the link. */
+    public TransactionalId retired(int linkTag) {
+        Marking kept = carried(true, true).mark;
+        Interruption interruption = kept == null ? null : kept.interruption();
+        return (interruption == null ? this : closed(interruption)).with(new Marking(linkTag, interruption));
+    }
+
+    /** Whether this entry of the other cluster's says more than a marked one that this cluster has kept. */
+    public boolean supersedesKept() {
+        return mark == null || (mark.retiredBy() == Marking.CARRIED && mark.interruption() != null);
+    }
+
+    public boolean isIdle() {
+        return state != State.OPEN && state != State.ENDING;
+    }
+
+    public @Nullable Interruption interruption() {
+        return mark == null ? null : mark.interruption();
+    }
+
+    /** Judges a producer that turns up at an interrupted entry. */
+    public Standing standing(long clientId, short clientEpoch) {
+        Interruption interruption = interruption();
+        if (interruption == null) {
+            throw new IllegalStateException("Kafka judges the producers of an ID that was not interrupted");
+        }
+        // The epoch before the first one of a producer ID is the last one of the previous ID.
+        boolean rolledOver = clientId != producerId && clientId == previousProducerId;
+        if (clientId != producerId && !rolledOver) {
+            return interruption.anyProducer() ? Standing.MUST_ABORT : Standing.FENCED;
+        }
+        int epoch = rolledOver ? clientEpoch - LAST_CLIENT_EPOCH - 1 : clientEpoch;
+        if (epoch < interruption.liveFrom()) {
+            return Standing.FENCED;
+        }
+        return interruption.committed() && epoch == interruption.liveFrom() ? Standing.COMMITTED : Standing.MUST_ABORT;
+    }
+
+    private TransactionalId closed(Interruption interruption) {
+        return new TransactionalId(
+                producerId,
+                previousProducerId,
+                CLOSED_EPOCH,
+                State.EMPTY,
+                epochPerTransaction,
+                new Marking(Marking.CARRIED, interruption));
+    }
+
+    private TransactionalId with(Marking newMark) {
+        return new TransactionalId(producerId, previousProducerId, producerEpoch, state, epochPerTransaction, newMark);
+    }
+}

@@ -1,0 +1,99 @@
+package io.twinlog.core.producers;
+
+import static io.twinlog.core.producers.TransactionalId.CLOSED_EPOCH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.producers.TransactionalId.Standing;
+import io.twinlog.core.producers.TransactionalId.State;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.constraints.ShortRange;
+import org.junit.jupiter.api.Test;
+
+class TransactionalIdTest {
+    private static final long ID = 7;
+    private static final long PREVIOUS_ID = 3;
+
+    private static TransactionalId entry(int epoch, State state, boolean epochPerTransaction) {
+        return new TransactionalId(ID, PREVIOUS_ID, (short) epoch, state, epochPerTransaction, null);
+    }
+
+    @Test
+    void aProducerBetweenTransactionsKeepsItsIdentityAtASwitchover() {
+        TransactionalId carried = entry(5, State.COMMITTED, true).carried(true, true);
+
+        assertThat(carried)
+                .isEqualTo(new TransactionalId(
+                        ID, PREVIOUS_ID, (short) 5, State.COMMITTED, true, new Marking(Marking.CARRIED, null)));
+    }
+
+    @Property(seed = "1")
+    void nothingBegunBeforeAFailoverCanGoOn(@ForAll State state, @ForAll boolean perTransaction, @ForAll boolean kept) {
+        TransactionalId carried = entry(5, state, perTransaction).carried(false, kept);
+
+        assertThat(carried.producerEpoch()).isEqualTo(CLOSED_EPOCH);
+        assertThat(carried.standing(ID, (short) 6)).isEqualTo(Standing.MUST_ABORT);
+    }
+
+    @Test
+    void aTransactionThatOutlastsTheDrainMustAbort() {
+        assertThat(entry(5, State.OPEN, false).carried(true, true).standing(ID, (short) 5))
+                .isEqualTo(Standing.MUST_ABORT);
+    }
+
+    @Test
+    void onlyTheCommitThatSurvivedSucceedsAgain() {
+        TransactionalId committed = entry(5, State.COMMITTED, true);
+
+        assertThat(committed.carried(false, true).standing(ID, (short) 4)).isEqualTo(Standing.COMMITTED);
+        assertThat(committed.carried(false, true).standing(ID, (short) 5)).isEqualTo(Standing.MUST_ABORT);
+        assertThat(committed.carried(false, false).standing(ID, (short) 4)).isEqualTo(Standing.MUST_ABORT);
+        assertThat(entry(5, State.COMMITTED, false).carried(false, true).standing(ID, (short) 5))
+                .isEqualTo(Standing.COMMITTED);
+    }
+
+    @Test
+    void aCommitThatChangedTheProducerIdSucceedsAgain() {
+        TransactionalId carried = entry(0, State.COMMITTED, true).carried(false, true);
+
+        assertThat(carried.standing(PREVIOUS_ID, (short) 32766)).isEqualTo(Standing.COMMITTED);
+        assertThat(carried.standing(PREVIOUS_ID, (short) 32765)).isEqualTo(Standing.FENCED);
+    }
+
+    @Test
+    void anUnknownProducerIdIsLiveOnlyIfItMayHaveBeenIssuedInTheLostRecords() {
+        TransactionalId once = entry(5, State.EMPTY, true).carried(false, true);
+
+        assertThat(once.standing(99, (short) 0)).isEqualTo(Standing.FENCED);
+        assertThat(once.carried(true, true).standing(99, (short) 0)).isEqualTo(Standing.FENCED);
+        assertThat(once.carried(false, true).standing(99, (short) 0)).isEqualTo(Standing.MUST_ABORT);
+    }
+
+    @Property(seed = "1")
+    void aZombieStaysFencedAndAnOutcomeStaysKnownOverManyFlips(
+            @ForAll @ShortRange(min = 2, max = 32000) short epoch, @ForAll boolean[] lossless) {
+        TransactionalId id = entry(epoch, State.COMMITTED, true).carried(false, true);
+        for (boolean exact : lossless) {
+            id = id.retired(1).carried(exact, false);
+        }
+
+        assertThat(id.standing(ID, (short) (epoch - 2))).isEqualTo(Standing.FENCED);
+        assertThat(id.standing(ID, (short) (epoch - 1))).isEqualTo(Standing.COMMITTED);
+    }
+
+    @Property(seed = "1")
+    void aMarkSurvivesAsANegativeStartTime(
+            @ForAll int tag, @ForAll short epoch, @ForAll boolean committed, @ForAll boolean any) {
+        Marking mark = new Marking(tag, new Interruption(epoch, committed, any));
+
+        assertThat(mark.encode()).isNegative();
+        assertThat(Marking.decode(mark.encode())).isEqualTo(mark);
+        assertThat(Marking.decode(new Marking(tag, null).encode())).isEqualTo(new Marking(tag, null));
+    }
+
+    @Property(seed = "1")
+    void noStartTimeOfKafkasIsAMark(@ForAll @LongRange(min = -1) long startTime) {
+        assertThat(Marking.decode(startTime)).isNull();
+    }
+}
