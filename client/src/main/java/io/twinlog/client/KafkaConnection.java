@@ -140,15 +140,26 @@ public final class KafkaConnection implements AutoCloseable {
         }
     }
 
+    /** Waits, for about a millisecond at least, and returns whether {@link #receive} has an answer ready. */
+    public boolean hasAnswer(Duration wait) {
+        return poll(() -> !received.isEmpty(), wait);
+    }
+
     private void pollUntil(BooleanSupplier condition, Duration timeout) {
+        if (!poll(condition, timeout)) {
+            throw new NoAnswer(endpoint + " did not answer in time");
+        }
+    }
+
+    private boolean poll(BooleanSupplier condition, Duration timeout) {
         long deadline = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
-            long leftMs = TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime());
-            if (leftMs <= 0 || Thread.currentThread().isInterrupted()) {
-                throw new NoAnswer(endpoint + " did not answer in time");
+            long leftNanos = deadline - System.nanoTime();
+            if (leftNanos <= 0 || Thread.currentThread().isInterrupted()) {
+                return false;
             }
             try {
-                selector.poll(leftMs);
+                selector.poll(Math.max(1, TimeUnit.NANOSECONDS.toMillis(leftNanos)));
             } catch (IOException e) {
                 throw new NoAnswer(endpoint + " failed: " + e.getMessage());
             }
@@ -159,6 +170,7 @@ public final class KafkaConnection implements AutoCloseable {
                 throw failure(closed);
             }
         }
+        return true;
     }
 
     private RuntimeException failure(ChannelState state) {

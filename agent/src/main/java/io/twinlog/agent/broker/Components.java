@@ -29,6 +29,7 @@ final class Components {
         all.add(new Handover(broker));
 
         // Mirroring.
+        all.add(new io.twinlog.agent.mirror.Mirror(broker));
 
         // The recovery point.
         all.add(new RecoveryPoints(broker));

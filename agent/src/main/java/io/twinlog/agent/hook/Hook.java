@@ -84,6 +84,45 @@ enum Hook {
             "sync.ProducerIdAdvice$Restart"),
 
     // Mirroring.
+    /** Applies a flip that the replica missed, before it leads. */
+    ELECT("kafka.cluster.Partition", "makeLeader", 5, "mirror.MirrorAdvice$Elect"),
+    /** Keeps a standby's own epochs out of its logs, and the epoch file's fsyncs out of a flip. */
+    ASSIGN_EPOCH(
+            "org.apache.kafka.storage.internals.log.UnifiedLog",
+            "assignEpochStartOffset",
+            2,
+            "mirror.MirrorAdvice$AssignEpoch"),
+    /** Shows followers and readers a divergence, although the leader's epoch is not in its log. */
+    END_OF_EPOCH(
+            "org.apache.kafka.storage.internals.log.UnifiedLog",
+            "endOffsetForEpoch",
+            1,
+            "mirror.MirrorAdvice$EndOfEpoch"),
+    /** Writes a deferred epoch file before the recovery point moves. */
+    FLUSH_LOG("org.apache.kafka.storage.internals.log.UnifiedLog", "flush", 2, "mirror.MirrorAdvice$Flush"),
+    /** Spares a truncation the rewrite of the whole directory's checkpoint. */
+    TRUNCATE_PARTITION("kafka.cluster.Partition", "truncateTo", 2, "mirror.MirrorAdvice$TruncatePartition"),
+    /** Rolls the segment after a truncation, so that an answer in flight cannot carry new bytes. */
+    TRUNCATE_LOG(
+            "org.apache.kafka.storage.internals.log.UnifiedLog", "truncateTo", 1, "mirror.MirrorAdvice$TruncateLog"),
+    /** Makes a follower start again if it compacted with the records that it drops. */
+    TRUNCATE_FOLLOWER(
+            "kafka.server.AbstractFetcherThread",
+            "getOffsetTruncationState",
+            2,
+            "mirror.MirrorAdvice$TruncateFollower"),
+    /** Holds compaction below what both clusters will keep. */
+    CLEAN("org.apache.kafka.storage.internals.log.LogToClean", Hook.CONSTRUCTOR, 4, "mirror.MirrorAdvice$Clean"),
+    /** Leaves a copy's retention to its source. */
+    EXPIRE("org.apache.kafka.storage.internals.log.UnifiedLog", "deletableSegments", 1, "mirror.MirrorAdvice$Expire"),
+    /** Moves a mirror's fetch session past what it was sent, so that its requests can be pipelined. */
+    STREAM_SESSION(
+            "org.apache.kafka.server.FetchSession$CachedPartition",
+            "maybeUpdateResponseData",
+            2,
+            "mirror.MirrorAdvice$StreamSession"),
+    /** Lets the kernel size the send buffer towards the other cluster. */
+    ACCEPT("kafka.network.Acceptor", "configureAcceptedSocketChannel", 1, "mirror.MirrorAdvice$Accept"),
 
     // The recovery point.
     /** Holds a decided transaction's markers for a recovery point, or while the link may not be written. */

@@ -1,0 +1,256 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.Alignment.Restart;
+import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes copies a prefix of their source's log before they fetch: at their start, and after any error or diverging
+ * answer. What a copy drops is quarantined, and then recorded, before it is truncated.
+ */
+final class Aligner {
+    private static final Logger LOG = LoggerFactory.getLogger(Aligner.class);
+
+    private final Broker broker;
+    private final LinkMirror owner;
+    private final Executor repairs;
+
+    /** The source from which each compacted log was last copied from nothing. */
+    private final Map<PartitionId, Origin> origins = new ConcurrentHashMap<>();
+
+    private record Origin(int sourceBroker, long cleanedBelow) {}
+
+    private record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage own, Alignment alignment) {
+        long sourceStart() {
+            return source.log().lineage().start();
+        }
+
+        boolean hasSuffix() {
+            return !own.isEmpty() && alignment.keepBelow() < own.end();
+        }
+
+        boolean changesLog() {
+            return alignment.keepBelow() < own.end() || alignment.restart() != Restart.NONE;
+        }
+    }
+
+    Aligner(Broker broker, LinkMirror owner, Executor repairs) {
+        this.broker = broker;
+        this.owner = owner;
+        this.repairs = repairs;
+    }
+
+    /** Blocks for the writer's metadata. Each of its brokers is then handled apart, so a dead one holds up no other. */
+    void align(Link link, List<Copy> claimed) {
+        orPostpone(claimed, () -> {
+            Sources sources = new Sources(
+                    broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet()));
+            Map<Integer, Map<Copy, Sources.Route>> byBroker = new HashMap<>();
+            for (Copy copy : claimed) {
+                orPostpone(List.of(copy), () -> {
+                    Sources.Route route = route(sources, copy);
+                    if (copy.shadow == null && EpochBands.bandOf(route.sourceEpoch()) > link.generation()) {
+                        throw new NoAnswer("the other cluster is past generation " + link.generation());
+                    }
+                    byBroker.computeIfAbsent(route.leader(), leader -> new LinkedHashMap<>())
+                            .put(copy, route);
+                });
+            }
+            for (Map<Copy, Sources.Route> routes : byBroker.values()) {
+                orPostpone(
+                        routes.keySet(),
+                        () -> broker.threads()
+                                .workers()
+                                .execute(() -> orPostpone(routes.keySet(), () -> align(link, sources, routes))));
+            }
+        });
+    }
+
+    static Sources.Route route(Sources sources, Copy copy) {
+        return sources.route(
+                copy.sourceTopic(),
+                copy.leader.id().index(),
+                copy.shadow == null ? copy.leader.id().topic() : null);
+    }
+
+    private void align(Link link, Sources sources, Map<Copy, Sources.Route> routes) {
+        SourceLogs.Described described = sources.describe(List.copyOf(routes.values()));
+        if (!described.state().phase().writerSide() || described.state().generation() != link.generation()) {
+            throw new NoAnswer("the other cluster does not write generation " + link.generation());
+        }
+        Map<TopicPartition, Long> cleanedBelow = Internals.cleanedBelow(broker);
+        Iterator<SourceLogs.@Nullable SourceLog> logs = described.logs().iterator();
+        List<Plan> changes = new ArrayList<>();
+        routes.forEach((copy, route) -> orPostpone(List.of(copy), () -> {
+            SourceLogs.SourceLog source = logs.next();
+            if (source == null) {
+                throw new NoAnswer("its leader on the writer is not ready");
+            }
+            Plan plan = plan(link, copy, route, source, Logs.describe(copy.leader.log(), cleanedBelow));
+            if (plan.changesLog()) {
+                changes.add(plan);
+            } else {
+                attach(plan);
+            }
+        }));
+        List<Plan> saved = inParallel(changes, plan -> quarantine(link, plan));
+        record(link, saved);
+        inParallel(saved, this::apply);
+        owner.wake();
+    }
+
+    private Plan plan(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source, Alignment.Log own) {
+        // A first copy lies below what its source has cleaned, yet misses nothing while that source cleans no more.
+        boolean unchanged =
+                new Origin(route.leader(), source.log().cleanedBelow()).equals(origins.get(copy.leader.id()));
+        Alignment.Log theirs = unchanged ? new Alignment.Log(source.log().lineage(), 0) : source.log();
+        return new Plan(copy, route, source, own.lineage(), Alignment.of(own, theirs, link.generation(), source.cut()));
+    }
+
+    private void attach(Plan plan) {
+        Copy copy = plan.copy();
+        UnifiedLog log = copy.leader.log();
+        long cleanedBelow = plan.source().log().cleanedBelow();
+        if (log.isEmpty() && cleanedBelow > log.logEndOffset()) {
+            // Followers notice that the log was emptied only while it is still empty.
+            if (!copy.leader.followersReach(0)) {
+                copy.postpone(null);
+                return;
+            }
+            origins.put(copy.leader.id(), new Origin(plan.route().leader(), cleanedBelow));
+        }
+        // An epoch that this cluster led without writing would be evicted by the next append, which then misplaces its
+        // own.
+        copy.leader.shared(copy::mayChange, () -> EpochCheckpoints.dropEmptyEpoch(log));
+        Tap tap = new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
+        copy.attach(tap);
+        tap.feed().add(tap);
+    }
+
+    private void quarantine(Link link, Plan plan) {
+        if (plan.hasSuffix() && plan.copy().shadow == null) {
+            try {
+                broker.service(Quarantine.class)
+                        .save(
+                                link,
+                                plan.copy().leader.log(),
+                                plan.alignment().keepBelow(),
+                                plan.own().end());
+            } catch (RuntimeException e) {
+                throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
+            }
+        }
+    }
+
+    private void record(Link link, List<Plan> plans) {
+        Map<Losses.Kind, List<Suffix>> ranges = new TreeMap<>();
+        BiConsumer<Losses.Kind, Suffix> add = (kind, range) ->
+                ranges.computeIfAbsent(kind, key -> new ArrayList<>()).add(range);
+        for (Plan plan : plans) {
+            Leader leader = plan.copy().leader;
+            long keepBelow = plan.alignment().keepBelow();
+            Restart restart = plan.alignment().restart();
+            if (plan.copy().shadow != null) {
+                continue;
+            }
+            if (plan.hasSuffix()) {
+                add.accept(
+                        Losses.Kind.TRUNCATION,
+                        leader.range(keepBelow, plan.own().end()));
+            }
+            // What the writer had deleted before the link was made is no gap.
+            if (restart == Restart.GAP && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING)) {
+                add.accept(Losses.Kind.GAP, leader.range(keepBelow, plan.sourceStart()));
+            } else if (restart == Restart.SOURCE_CLEANED || restart == Restart.COPY_CLEANED) {
+                add.accept(Losses.Kind.RECOPY, leader.range(plan.own().start(), keepBelow));
+            }
+        }
+        ranges.forEach((kind, lost) -> Futures.await(Losses.record(broker, link, kind, lost)));
+    }
+
+    private void apply(Plan plan) {
+        Copy copy = plan.copy();
+        Leader leader = copy.leader;
+        boolean applied = leader.exclusive(
+                () -> copy.mayChange()
+                        && leader.log().logEndOffset() == plan.own().end(),
+                () -> {
+                    if (plan.alignment().restart() == Restart.NONE) {
+                        leader.truncate(plan.alignment().keepBelow());
+                    } else {
+                        leader.restart(plan.sourceStart());
+                    }
+                });
+        if (applied) {
+            LOG.info(
+                    "Aligned {} with the writer: its log ended at {}, now {}",
+                    leader.name(),
+                    plan.own().end(),
+                    plan.alignment());
+        }
+        if (applied && plan.hasSuffix() && copy.shadow == null) {
+            copy.truncated();
+        } else if (applied) {
+            attach(plan);
+        } else {
+            copy.postpone(null);
+        }
+    }
+
+    /** Returns the plans for which the step succeeded. */
+    private List<Plan> inParallel(List<Plan> plans, Consumer<Plan> step) {
+        List<CompletableFuture<Boolean>> steps = plans.stream()
+                .map(plan -> CompletableFuture.supplyAsync(
+                        () -> orPostpone(List.of(plan.copy()), () -> step.accept(plan)), repairs))
+                .toList();
+        Iterator<Boolean> succeeded = Futures.await(Futures.all(steps)).iterator();
+        return plans.stream().filter(plan -> succeeded.next()).toList();
+    }
+
+    private boolean orPostpone(Collection<Copy> copies, Runnable work) {
+        try {
+            work.run();
+            return true;
+        } catch (RuntimeException e) {
+            boolean passing = e instanceof NoAnswer
+                    || e instanceof Refusal
+                    || copies.stream().noneMatch(copy -> copy.leader.leads());
+            if (!passing) {
+                LOG.warn("Could not align {}", copies.iterator().next().leader.name(), e);
+            }
+            Copy.Trouble trouble =
+                    passing ? Copy.Trouble.source(Futures.message(e)) : Copy.Trouble.fault(Futures.message(e));
+            copies.forEach(copy -> copy.postpone(trouble));
+            return false;
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.report.PartitionLag;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The mirroring of one partition under one local leader. {@link Aligner} gives it a {@link Tap}, which a {@link Feed} serves. */
+final class Copy {
+    private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long LAST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long FAULT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    enum State {
+        /** For its next alignment. */
+        WAITING,
+        ALIGNING,
+        FETCHING,
+        /** It has dropped records that were read, and waits for the new local epoch by which readers notice. */
+        TRUNCATED
+    }
+
+    final Leader leader;
+    final @Nullable Shadow shadow;
+
+    private final LinkMirror owner;
+    private volatile State state = State.WAITING;
+    private volatile @Nullable Tap tap;
+    private volatile @Nullable Trouble trouble;
+    private volatile long sourceEnd;
+    private volatile long sourceStart;
+    private volatile long behindSinceNanos;
+    private volatile long retryAtNanos = System.nanoTime();
+    private long retryNanos;
+
+    /** Why a partition is not being mirrored. */
+    record Trouble(Kind kind, String detail) {
+        enum Kind {
+            /** Ends by itself once the other side is well. */
+            SOURCE,
+            /** Needs an operator. */
+            FAULT
+        }
+
+        static Trouble source(String detail) {
+            return new Trouble(Kind.SOURCE, detail);
+        }
+
+        static Trouble fault(String detail) {
+            return new Trouble(Kind.FAULT, detail);
+        }
+    }
+
+    Copy(LinkMirror owner, Leader leader, @Nullable Shadow shadow) {
+        this.owner = owner;
+        this.leader = leader;
+        this.shadow = shadow;
+    }
+
+    String sourceTopic() {
+        return shadow == null ? leader.name().topic() : shadow.sourceTopic();
+    }
+
+    /** The partition's name on both clusters. */
+    PartitionId sharedId() {
+        return shadow == null
+                ? leader.id()
+                : new PartitionId(shadow.pointId(), leader.id().index());
+    }
+
+    State state() {
+        return state;
+    }
+
+    @Nullable
+    Tap tap() {
+        return tap;
+    }
+
+    @Nullable
+    Trouble trouble() {
+        return trouble;
+    }
+
+    /** Read under the partition's lock, so a cut, which takes that lock later, comes after every append. */
+    boolean mayChange() {
+        return owner.mirrors(leader.name().topic());
+    }
+
+    /** Claims it for an alignment, if one is due. */
+    synchronized boolean claim(long nowNanos) {
+        boolean due = state == State.WAITING && nowNanos - retryAtNanos >= 0;
+        if (due) {
+            state = State.ALIGNING;
+        }
+        return due;
+    }
+
+    synchronized void attach(Tap aligned) {
+        tap = aligned;
+        state = State.FETCHING;
+        behindSinceNanos = System.nanoTime();
+        heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
+    }
+
+    synchronized void truncated() {
+        state = State.TRUNCATED;
+    }
+
+    /** Ends an alignment that led to nothing. */
+    synchronized void postpone(@Nullable Trouble why) {
+        if (state == State.ALIGNING) {
+            retry(why);
+        }
+    }
+
+    /** Ends a tap, unless it has ended already. No append of it is under way afterwards. */
+    synchronized void release(Tap ended, @Nullable Trouble why) {
+        if (tap == ended) {
+            tap = null;
+            retry(why);
+        }
+    }
+
+    private void retry(@Nullable Trouble why) {
+        trouble = why;
+        state = State.WAITING;
+        retryAtNanos =
+                System.nanoTime() + (why != null && why.kind() == Trouble.Kind.FAULT ? FAULT_RETRY_NANOS : retryNanos);
+        retryNanos = Math.max(FIRST_RETRY_NANOS, Math.min(retryNanos * 2, LAST_RETRY_NANOS));
+    }
+
+    /** The source answered, and its records were appended. */
+    synchronized void succeeded() {
+        trouble = null;
+        retryNanos = 0;
+    }
+
+    void heard(long start, long highWatermark) {
+        if (!isBehind()) {
+            behindSinceNanos = System.nanoTime();
+        }
+        sourceStart = start;
+        sourceEnd = highWatermark;
+    }
+
+    boolean isBehind() {
+        return leader.log().logEndOffset() < sourceEnd;
+    }
+
+    /** The log start can follow the source's only as fast as the local followers copy. */
+    void followStart() {
+        if (state == State.FETCHING && sourceStart > leader.log().logStartOffset()) {
+            leader.shared(this::mayChange, () -> leader.raiseStart(sourceStart));
+        }
+    }
+
+    PartitionLag lag() {
+        Tap current = tap;
+        TopicPartition name = leader.name();
+        if (current == null || !current.feed().isAnswering() || !leader.leads()) {
+            return new PartitionLag(name.topic(), name.partition(), null, null);
+        }
+        long ms = isBehind() ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - behindSinceNanos) : 0;
+        return new PartitionLag(
+                name.topic(),
+                name.partition(),
+                Math.max(0, sourceEnd - leader.log().highWatermark()),
+                ms);
+    }
+}

@@ -1,0 +1,274 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the old generation in the partitions that this broker leads. The log itself shows a finished cut, so a new
+ * leader repeats it and gets the same answer.
+ */
+final class Cutter {
+    private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
+    private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private final Broker broker;
+    private final Absences absences;
+    private final Executor inspections;
+    private final Executor repairs;
+
+    /** The cuts under way or made, for as long as their leader lasts. */
+    private final Map<Leader, CompletableFuture<Optional<Suffix>>> cutting = new ConcurrentHashMap<>();
+
+    private final Map<Leader, String> stuck = new ConcurrentHashMap<>();
+
+    Cutter(Broker broker, Absences absences, Executor inspections, Executor repairs) {
+        this.broker = broker;
+        this.absences = absences;
+        this.inspections = inspections;
+        this.repairs = repairs;
+        broker.calls().serve(Steps.CutPartitions.class, Access.NODE, (call, caller) -> serve(call));
+        broker.health().register(this::report);
+    }
+
+    private Steps.Cut serve(Steps.CutPartitions call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        Set<PartitionId> only = call.only();
+        List<Leader> leaders = Leader.of(broker, broker.view().topics(link)).stream()
+                .filter(leader -> only == null || only.contains(leader.id()))
+                .toList();
+        if (call.dryRun()) {
+            return foresee(link, leaders);
+        }
+        if (link.phase().mirrors()) {
+            throw new Refusal("Link " + link.name() + " is still mirroring; only a flip may cut it.");
+        }
+        cutting.entrySet()
+                .removeIf(cut -> !cut.getKey().leads() || cut.getValue().isCompletedExceptionally());
+        stuck.keySet().removeIf(leader -> !leader.leads());
+        int band = link.state().localBand();
+        Map<Leader, CompletableFuture<Optional<Suffix>>> cuts = new HashMap<>();
+        leaders.stream()
+                .filter(leader -> EpochBands.bandOf(leader.localEpoch()) >= band)
+                .forEach(leader -> cuts.put(leader, cutting.computeIfAbsent(leader, absent -> cut(link, leader))));
+        List<Leader> durable = awaitDurable(cuts);
+        absences.note(link, band, durable, leader -> Logs.lineage(leader.log()).belowBand(band));
+        return outcome(link, durable, cuts, only != null);
+    }
+
+    private CompletableFuture<Optional<Suffix>> cut(Link link, Leader leader) {
+        // A wait for the quarantine must not hold up the partitions that drop nothing, so those use other threads.
+        return CompletableFuture.supplyAsync(() -> findCut(link, leader), inspections)
+                .thenCompose(range -> range.suffixStart() < range.suffixEnd()
+                        ? CompletableFuture.supplyAsync(
+                                () -> Optional.of(broker.service(Quarantine.class)
+                                        .save(link, leader.log(), range.suffixStart(), range.suffixEnd())),
+                                repairs)
+                        : CompletableFuture.completedFuture(Optional.<Suffix>empty()))
+                .thenApply(suffix -> finish(link, leader, suffix))
+                .whenComplete((suffix, failure) -> {
+                    if (failure == null) {
+                        stuck.remove(leader);
+                    } else if (leader.leads() && stuck.put(leader, Futures.message(failure)) == null) {
+                        LOG.warn("{} stays closed: {}", leader.name(), Futures.message(failure));
+                    }
+                });
+    }
+
+    /** The range to drop, which may be empty. */
+    private Suffix findCut(Link link, Leader leader) {
+        // Waits out an append that began before the link stopped mirroring.
+        leader.exclusive(() -> true, () -> {});
+        Lineage lineage = Logs.lineage(leader.log());
+        if (lineage.startOfBand(link.state().localBand()) < lineage.end() || isOpen(link, leader)) {
+            return leader.range(lineage.end(), lineage.end());
+        }
+        if (isShort(link, leader, lineage)) {
+            throw new IllegalStateException("it ends at " + lineage.end() + ", short of the recovery point");
+        }
+        return leader.range(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
+    }
+
+    private boolean isOpen(Link link, Leader leader) {
+        Link now = broker.view().link(link.name());
+        return now == null
+                || now.phase().mirrors()
+                || (now.phase().writerSide() && broker.service(Openings.class).isOpen(now, leader.partition()));
+    }
+
+    /** A log that lost covered records would tear transactions, unless the writer itself had dropped them. */
+    private boolean isShort(Link link, Leader leader, Lineage lineage) {
+        Position end = lineage.position(lineage.end());
+        if (!broker.service(Coverage.class).covers(link, leader.id(), end.offset(), end.leaderEpoch())
+                || leader.log().config().uncleanLeaderElectionEnable) {
+            return false;
+        }
+        return saved(link)
+                .noneMatch(suffix -> isOf(suffix, leader)
+                        && suffix.suffixStart() <= end.offset()
+                        && end.offset() <= suffix.suffixEnd());
+    }
+
+    private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
+        boolean finished = leader.exclusive(() -> suffix.isEmpty() || !isOpen(link, leader), () -> {
+            suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
+            leader.abortBelow(
+                    Logs.lineage(leader.log()).startOfBand(link.state().localBand()));
+        });
+        if (!finished) {
+            throw new NoAnswer("its leader changed");
+        }
+        return suffix;
+    }
+
+    /** Until the whole ISR has the cut, a new leader could bring the suffix back or end lower. */
+    private static List<Leader> awaitDurable(Map<Leader, CompletableFuture<Optional<Suffix>>> cuts) {
+        long deadline = System.nanoTime() + WAIT_NANOS;
+        List<Leader> durable = new ArrayList<>();
+        Set<Leader> waiting = new HashSet<>(cuts.keySet());
+        while (true) {
+            waiting.removeIf(leader -> {
+                var cut = Objects.requireNonNull(cuts.get(leader));
+                return !leader.leads()
+                        || cut.isCompletedExceptionally()
+                        || (cut.isDone() && leader.shared(() -> isReplicated(leader), () -> durable.add(leader)));
+            });
+            if (waiting.isEmpty() || System.nanoTime() - deadline > 0) {
+                return durable;
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+    }
+
+    private static boolean isReplicated(Leader leader) {
+        long end = leader.log().logEndOffset();
+        return leader.log().highWatermark() >= end && leader.followersReach(end);
+    }
+
+    private Steps.Cut outcome(
+            Link link, List<Leader> durable, Map<Leader, CompletableFuture<Optional<Suffix>>> cuts, boolean repeated) {
+        Map<PartitionId, Position> positions = new HashMap<>();
+        List<AbortedTransaction> aborted = new ArrayList<>();
+        List<Suffix> suffixes = new ArrayList<>();
+        // An earlier leader may have made the cut, and only the quarantine then knows what it dropped.
+        List<Suffix> earlier = repeated && !durable.isEmpty() ? saved(link).toList() : List.of();
+        for (Leader leader : durable) {
+            UnifiedLog log = leader.log();
+            Lineage lineage = Logs.lineage(log);
+            long cut = lineage.startOfBand(link.state().localBand());
+            positions.put(leader.id(), lineage.position(cut));
+            Objects.requireNonNull(cuts.get(leader))
+                    .join()
+                    .or(() -> earlier.stream()
+                            .filter(suffix -> isOf(suffix, leader) && suffix.suffixStart() == cut)
+                            .findFirst())
+                    .ifPresent(suffixes::add);
+            if (cut < lineage.end()) {
+                Map<Long, Integer> producerEpochs = new HashMap<>();
+                log.activeProducers()
+                        .forEach(producer -> producerEpochs.put(producer.producerId(), producer.producerEpoch() - 1));
+                Internals.abortedAcross(log, cut)
+                        .forEach((producer, first) -> aborted.add(
+                                aborted(leader, producer, producerEpochs.getOrDefault(producer, -1), first)));
+            }
+        }
+        if (!suffixes.isEmpty()) {
+            Futures.await(Losses.record(broker, link, Losses.Kind.CUT, suffixes));
+        }
+        return new Steps.Cut(new Positions(positions), aborted, suffixes);
+    }
+
+    private Steps.Cut foresee(Link link, List<Leader> leaders) {
+        Map<PartitionId, Position> positions = new HashMap<>();
+        List<AbortedTransaction> aborted = new ArrayList<>();
+        List<Suffix> suffixes = new ArrayList<>();
+        for (Leader leader : leaders) {
+            Lineage lineage = Logs.lineage(leader.log());
+            if (isShort(link, leader, lineage)) {
+                continue;
+            }
+            long cut = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
+            positions.put(leader.id(), lineage.position(cut));
+            if (cut < lineage.end()) {
+                suffixes.add(leader.range(cut, lineage.end()));
+            }
+            Map<Long, Long> open = Internals.abortedAcross(leader.log(), cut);
+            for (var producer : leader.log().activeProducers()) {
+                long first = open.getOrDefault(producer.producerId(), producer.currentTxnStartOffset());
+                if (first >= 0 && first < cut) {
+                    aborted.add(aborted(leader, producer.producerId(), producer.producerEpoch(), first));
+                }
+            }
+        }
+        return new Steps.Cut(new Positions(positions), aborted, suffixes);
+    }
+
+    private static AbortedTransaction aborted(Leader leader, long producer, int producerEpoch, long firstOffset) {
+        return new AbortedTransaction(
+                producer, producerEpoch, leader.name().topic(), leader.name().partition(), firstOffset);
+    }
+
+    /** What was quarantined in the generation that is ending. A pending partition is cut after the next has begun. */
+    private Stream<Suffix> saved(Link link) {
+        Quarantine quarantine = broker.service(Quarantine.class);
+        return Stream.of(link.state().localBand() - 1, link.state().localBand())
+                .flatMap(generation -> quarantine.saved(link.name(), generation).stream());
+    }
+
+    static boolean isOf(Suffix suffix, Leader leader) {
+        return suffix.partition() == leader.name().partition()
+                && suffix.topic().equals(leader.name().topic());
+    }
+
+    private void report(Link link, Health.Report report) {
+        List<String> reasons = new ArrayList<>();
+        stuck.forEach((leader, reason) -> {
+            if (leader.leads() && link.spec().coversTopic(leader.name().topic())) {
+                reasons.add(leader.name() + ": " + reason);
+            }
+        });
+        if (!reasons.isEmpty()) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "cut-stuck",
+                                    true,
+                                    "The cut is stuck at " + MirrorHealth.summary(reasons) + ".",
+                                    "Remove the cause; to open a short partition and accept its loss, set unclean.leader.election.enable=true on its topic."));
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.twinlog.agent.mirror;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/**
+ * Takes the two fsyncs of a new leader epoch off the path of a flip. Kafka rebuilds missing epochs from the batches
+ * above a log's recovery point, so the file need only be written before that point moves, which takes a flush.
+ */
+final class EpochCheckpoints {
+    private static final long DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** The logs whose file lacks an epoch, and since when. */
+    private final Map<UnifiedLog, Long> unwritten = new ConcurrentHashMap<>();
+
+    /** Returns whether the epoch was noted. Only a later epoch can be rebuilt, so any other is left to Kafka. */
+    boolean assignLater(UnifiedLog log, int leaderEpoch, long start) {
+        if (leaderEpoch <= log.latestEpoch().orElse(-1)) {
+            return false;
+        }
+        Internals.assignEpochInMemory(log, leaderEpoch, start);
+        unwritten.putIfAbsent(log, System.nanoTime());
+        return true;
+    }
+
+    /** Returns once the log's file is complete. */
+    void write(UnifiedLog log) {
+        unwritten.computeIfPresent(log, (same, since) -> {
+            // A deleted log has lost its metadata file, and its old path may belong to a new topic by now.
+            if (log.partitionMetadataFile().isPresent()) {
+                Internals.writeEpochs(log);
+            }
+            return null;
+        });
+    }
+
+    /** Keeps the backlog small, so that a shutdown has little to write. */
+    void writeOld() {
+        unwritten.forEach((log, since) -> {
+            if (System.nanoTime() - since > DELAY_NANOS) {
+                write(log);
+            }
+        });
+    }
+
+    /** Removes an epoch without records from the end of a log's history. */
+    static void dropEmptyEpoch(UnifiedLog log) {
+        log.leaderEpochCache().truncateFromEndAsyncFlush(log.logEndOffset());
+    }
+}

@@ -1,0 +1,102 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.server.replica.Replica;
+import org.apache.kafka.storage.internals.epoch.LeaderEpochFileCache;
+import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LogCleaner;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** The members of Kafka that mirroring needs and that are private, or whose types differ between releases. */
+final class Internals {
+    private static final Field LOCK = open(() -> Partition.class.getDeclaredField("leaderIsrUpdateLock"));
+    private static final Field FOLLOWERS = open(() -> Partition.class.getDeclaredField("remoteReplicasMap"));
+    private static final Method RAISE =
+            open(() -> Partition.class.getDeclaredMethod("maybeIncrementLeaderHW", UnifiedLog.class, long.class));
+    private static final Method ASSIGN =
+            open(() -> LeaderEpochFileCache.class.getDeclaredMethod("assign", EpochEntry.class));
+    private static final Method WRITE = open(() -> LeaderEpochFileCache.class.getDeclaredMethod("writeIfDirExists"));
+
+    private interface Reflection<T> {
+        T run() throws ReflectiveOperationException;
+    }
+
+    private Internals() {}
+
+    /** Looks every member up, so that a missing one stops the node at its start. */
+    static void check() {
+        Objects.requireNonNull(LOCK);
+    }
+
+    static ReadWriteLock lock(Partition partition) {
+        return (ReadWriteLock) run(() -> LOCK.get(partition));
+    }
+
+    @SuppressWarnings("unchecked")
+    static Map<Integer, Replica> followers(Partition partition) {
+        return (Map<Integer, Replica>) run(() -> FOLLOWERS.get(partition));
+    }
+
+    static void raiseHighWatermark(Partition partition, UnifiedLog log) {
+        run(() -> RAISE.invoke(partition, log, System.currentTimeMillis()));
+    }
+
+    static void assignEpochInMemory(UnifiedLog log, int leaderEpoch, long start) {
+        run(() -> ASSIGN.invoke(log.leaderEpochCache(), new EpochEntry(leaderEpoch, start)));
+    }
+
+    static void writeEpochs(UnifiedLog log) {
+        run(() -> WRITE.invoke(log.leaderEpochCache()));
+    }
+
+    /** How far compaction has read each local log. Reads a file for each log directory. */
+    static Map<TopicPartition, Long> cleanedBelow(Broker broker) {
+        Object logs = run(() -> get(broker.server(), "logManager"));
+        LogCleaner cleaner = (LogCleaner) run(() -> get(logs, "cleaner"));
+        return cleaner == null ? Map.of() : cleaner.cleanerManager().allCleanerCheckpoints();
+    }
+
+    /** The first offset of each transaction that begins below an offset and is aborted from it on, by producer. */
+    static Map<Long, Long> abortedAcross(UnifiedLog log, long offset) {
+        Map<Long, Long> firstOffsets = new TreeMap<>();
+        List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());
+        for (Object transaction : aborted) {
+            long first = (Long) run(() -> get(transaction, "firstOffset"));
+            if (first < offset) {
+                firstOffsets.put((Long) run(() -> get(transaction, "producerId")), first);
+            }
+        }
+        return firstOffsets;
+    }
+
+    private static Object get(Object target, String accessor) throws ReflectiveOperationException {
+        return target.getClass().getMethod(accessor).invoke(target);
+    }
+
+    private static <T extends AccessibleObject> T open(Reflection<T> lookUp) {
+        T member = run(lookUp);
+        member.setAccessible(true);
+        return member;
+    }
+
+    private static <T> T run(Reflection<T> reflection) {
+        try {
+            return reflection.run();
+        } catch (InvocationTargetException e) {
+            throw e.getCause() instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(e);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

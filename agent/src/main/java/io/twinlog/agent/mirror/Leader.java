@@ -1,0 +1,197 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.server.replica.Replica;
+import org.apache.kafka.server.replica.ReplicaState;
+import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/**
+ * A partition that this broker leads, during one local leader epoch. Every change of its log that mirroring makes is
+ * here, and runs inside {@link #shared} or {@link #exclusive}.
+ *
+ * @param id with the local topic ID
+ */
+record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch) {
+    /** The partitions of these topics that this broker leads now. */
+    static List<Leader> of(Broker broker, Collection<TopicImage> topics) {
+        List<Leader> leaders = new ArrayList<>();
+        int self = broker.brokerId();
+        for (TopicImage topic : topics) {
+            topic.partitions().forEach((index, registration) -> {
+                if (registration.leader == self) {
+                    PartitionId id = new PartitionId(LinkView.id(topic.id()), index);
+                    Logs.partition(broker, new TopicPartition(topic.name(), index))
+                            .filter(partition -> partition.topicId().contains(topic.id()))
+                            .map(partition -> new Leader(broker, partition, id, registration.leaderEpoch))
+                            .filter(Leader::leads)
+                            .ifPresent(leaders::add);
+                }
+            });
+        }
+        return leaders;
+    }
+
+    TopicPartition name() {
+        return partition.topicPartition();
+    }
+
+    UnifiedLog log() {
+        return partition.localLogOrException();
+    }
+
+    boolean leads() {
+        return partition.isLeader() && partition.getLeaderEpoch() == localEpoch;
+    }
+
+    Suffix range(long start, long end) {
+        return new Suffix(partition.topic(), partition.partitionId(), start, end);
+    }
+
+    /** Runs work that appends, if this broker still leads and the condition holds, and returns whether it ran. */
+    boolean shared(BooleanSupplier condition, Runnable work) {
+        return locked(Internals.lock(partition).readLock(), condition, work);
+    }
+
+    /** The same for work that drops records: no append, read or election overlaps it. */
+    boolean exclusive(BooleanSupplier condition, Runnable work) {
+        boolean ran = locked(Internals.lock(partition).writeLock(), condition, work);
+        wakeReaders();
+        return ran;
+    }
+
+    private boolean locked(Lock lock, BooleanSupplier condition, Runnable work) {
+        lock.lock();
+        try {
+            if (!leads() || !condition.getAsBoolean()) {
+                return false;
+            }
+            work.run();
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Call it outside the lock. Without it, followers and consumers sleep out their fetch. */
+    void wakeReaders() {
+        partition.tryCompleteDelayedRequests();
+    }
+
+    /** @param writerEpoch batches of a later epoch are skipped: a deposed leader sent them from a file that had changed */
+    void append(MemoryRecords records, int writerEpoch) {
+        log().appendAsFollower(records, writerEpoch);
+        Internals.raiseHighWatermark(partition, log());
+    }
+
+    void raiseStart(long sourceStart) {
+        UnifiedLog log = log();
+        long start = Math.min(sourceStart, log.highWatermark());
+        if (start > log.logStartOffset()) {
+            log.maybeIncrementLogStartOffset(start, LogStartOffsetIncrementReason.LeaderOffsetIncremented);
+        }
+    }
+
+    void truncate(long offset) {
+        partition.truncateTo(offset, false);
+        forgetFollowers();
+    }
+
+    /** Empties the log, which then begins at the offset. */
+    void restart(long offset) {
+        partition.truncateFullyAndStartAt(offset, false, Optional.empty());
+        forgetFollowers();
+    }
+
+    private void forgetFollowers() {
+        long end = log().logEndOffset();
+        var replicas = broker.server().replicaManager();
+        // New objects rather than a reset: a fetch that read the old log may yet record its offset in the old one.
+        Internals.followers(partition).replaceAll((follower, old) -> {
+            Replica fresh = new Replica(follower, name(), replicas.metadataCache());
+            fresh.resetReplicaState(
+                    System.currentTimeMillis(),
+                    end,
+                    true,
+                    partition.partitionState().isr().contains(follower));
+            return fresh;
+        });
+        lowerEpochStart();
+        replicas.replicaAlterLogDirsManager().markPartitionsForTruncation(broker.brokerId(), name(), end);
+    }
+
+    /** Left above the log's end, the start of the local epoch would block offset look-ups and the ISR's growth. */
+    void lowerEpochStart() {
+        long end = log().logEndOffset();
+        var epochStart = partition.leaderEpochStartOffsetOpt();
+        if (epochStart.isDefined() && (Long) epochStart.get() > end) {
+            partition.leaderEpochStartOffsetOpt_$eq(scala.Option.apply(end));
+        }
+    }
+
+    /** Aborts, in the local epoch, each open transaction that began below an offset. */
+    void abortBelow(long offset) {
+        for (var producer : log().activeProducers()) {
+            if (producer.currentTxnStartOffset() >= 0 && producer.currentTxnStartOffset() < offset) {
+                // The higher producer epoch fences whatever the transaction still sends.
+                short producerEpoch = (short) Math.min(producer.producerEpoch() + 1, Short.MAX_VALUE);
+                var marker =
+                        new EndTransactionMarker(ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
+                append(
+                        MemoryRecords.withEndTransactionMarker(
+                                log().logEndOffset(),
+                                System.currentTimeMillis(),
+                                localEpoch,
+                                producer.producerId(),
+                                producerEpoch,
+                                marker),
+                        localEpoch);
+            }
+        }
+    }
+
+    /** Whether each in-sync follower has shown, since the last truncation, that it holds a prefix this long at least. */
+    boolean followersReach(long offset) {
+        return inSyncFollowers().allMatch(follower -> follower.logEndOffset() >= offset);
+    }
+
+    /** Whether an in-sync follower has used up a good part of the time for which it may stay behind. */
+    boolean followerStruggles() {
+        long oldest = System.currentTimeMillis() - partition.replicaLagTimeMaxMs() / 6;
+        long end = log().logEndOffset();
+        return inSyncFollowers()
+                .anyMatch(follower -> follower.logEndOffset() < end && follower.lastCaughtUpTimeMs() < oldest);
+    }
+
+    private Stream<ReplicaState> inSyncFollowers() {
+        Set<Integer> inSync = partition.partitionState().maximalIsr();
+        return Internals.followers(partition).values().stream()
+                .filter(follower -> inSync.contains(follower.brokerId()))
+                .map(Replica::stateSnapshot);
+    }
+
+    /** The followers that have not shown that they hold a prefix of this log. */
+    List<Integer> absentFollowers() {
+        Set<Integer> inSync = partition.partitionState().isr();
+        return Internals.followers(partition).keySet().stream()
+                .filter(follower -> !inSync.contains(follower))
+                .toList();
+    }
+}

@@ -1,0 +1,256 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Threads;
+import io.twinlog.client.Dialer;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Throttle;
+import io.twinlog.core.report.SyncClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Mirrors one generation of one link into the partitions that this broker leads. One thread tends its copies. */
+final class LinkMirror {
+    private static final Logger LOG = LoggerFactory.getLogger(LinkMirror.class);
+    private static final long TEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The most that all feeds together hold in memory, apart from one oversized batch each. */
+    private static final int MEMORY_BYTES = 128 << 20;
+
+    private static final int MAX_ANSWER_BYTES = 8 << 20;
+
+    private final Broker broker;
+    private final Link first;
+    private final Aligner aligner;
+    private final Thread thread = Threads.factory("mirror").newThread(this::run);
+    private final Map<PartitionId, Copy> copies = new ConcurrentHashMap<>();
+    private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
+    private final Throttle throttle = new Throttle();
+    private final SyncClock clock = new SyncClock("mirror", System::nanoTime);
+    private final LongAdder fetchedBytes = new LongAdder();
+    private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
+    private final AtomicBoolean bumping = new AtomicBoolean();
+    private final AtomicBoolean relocating = new AtomicBoolean();
+    private volatile boolean stopped;
+    private long relocatedNanos = System.nanoTime();
+
+    LinkMirror(Broker broker, Link link, Executor repairs) {
+        this.broker = broker;
+        this.first = link;
+        this.aligner = new Aligner(broker, this, repairs);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    synchronized void stop() {
+        stopped = true;
+        feeds.values().forEach(Feed::stop);
+        wake();
+    }
+
+    /** Whether this is the mirror for a state of a link. */
+    boolean serves(@Nullable Link link) {
+        return link != null
+                && link.phase().mirrors()
+                && link.generation() == first.generation()
+                && link.spec().id().equals(first.spec().id());
+    }
+
+    /** Whether a topic's logs may be changed now. */
+    boolean mirrors(String topic) {
+        Link link = Logs.linkOf(broker.view(), topic);
+        return !stopped && link != null && serves(link) && !link.spec().paused();
+    }
+
+    void leadersChanged() {
+        leadersChanged.set(true);
+        wake();
+    }
+
+    void wake() {
+        LockSupport.unpark(thread);
+    }
+
+    Collection<Copy> copies() {
+        return copies.values();
+    }
+
+    private void run() {
+        while (!stopped) {
+            Link link = broker.view().link(first.name());
+            try {
+                if (link != null && serves(link)) {
+                    tend(link);
+                }
+            } catch (RuntimeException e) {
+                leadersChanged.set(true);
+                LOG.warn("Mirroring of link {} will try again", first.name(), e);
+            }
+            LockSupport.parkNanos(TEND_NANOS);
+        }
+    }
+
+    private void tend(Link link) {
+        long now = System.nanoTime();
+        throttle.setLimit(link.spec().throttleBytesPerSecond(), now);
+        if (leadersChanged.getAndSet(false)) {
+            findLeaders(link);
+        }
+        List<Copy> claimed = new ArrayList<>();
+        List<Store.Bump> bumps = new ArrayList<>();
+        List<Tap> unheard = new ArrayList<>();
+        for (Copy copy : copies.values()) {
+            Tap tap = copy.tap();
+            if (!copy.leader.leads()) {
+                continue;
+            }
+            copy.followStart();
+            if (copy.state() == Copy.State.TRUNCATED) {
+                bumps.add(new Store.Bump(copy.leader.id(), copy.leader.localEpoch()));
+            } else if (tap != null && link.spec().paused()) {
+                tap.release(null);
+            } else if (tap != null && !tap.feed().isAnswering()) {
+                unheard.add(tap);
+            } else if (!link.spec().paused() && isInBand(link, copy) && copy.claim(now)) {
+                claimed.add(copy);
+            }
+        }
+        if (!claimed.isEmpty()) {
+            aligner.align(link, claimed);
+        }
+        if (!bumps.isEmpty() && bumping.compareAndSet(false, true)) {
+            broker.network()
+                    .call(Address.CONTROLLER, new Store.BumpEpochs(bumps), BUMP_TIMEOUT)
+                    .whenComplete((done, failure) -> bumping.set(false));
+        }
+        if (!unheard.isEmpty() && now - relocatedNanos > RELOCATE_NANOS && relocating.compareAndSet(false, true)) {
+            relocatedNanos = now;
+            CompletableFuture.runAsync(
+                            () -> relocate(link, unheard), broker.threads().workers())
+                    .whenComplete((done, failure) -> relocating.set(false));
+        }
+    }
+
+    /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */
+    private static boolean isInBand(Link link, Copy copy) {
+        return EpochBands.bandOf(copy.leader.localEpoch())
+                >= (copy.shadow == null ? link.state().localBand() : EpochBands.SHADOW_BAND);
+    }
+
+    private void findLeaders(Link link) {
+        LinkView view = broker.view();
+        List<TopicImage> topics = new ArrayList<>(view.topics(link));
+        for (Shadow shadow : Shadow.values()) {
+            Optional.ofNullable(view.image().topics().getTopic(shadow.topic(link.spec())))
+                    .ifPresent(topics::add);
+        }
+        Map<PartitionId, Leader> leaders = new HashMap<>();
+        Leader.of(broker, topics).forEach(leader -> leaders.put(leader.id(), leader));
+        copies.values().removeIf(copy -> {
+            Leader now = leaders.get(copy.leader.id());
+            boolean gone = now == null
+                    || now.partition() != copy.leader.partition()
+                    || now.localEpoch() != copy.leader.localEpoch();
+            Tap tap = copy.tap();
+            if (gone && tap != null) {
+                tap.release(null);
+            }
+            return gone;
+        });
+        leaders.forEach((id, leader) -> copies.computeIfAbsent(
+                id,
+                absent -> new Copy(
+                        this, leader, Logs.shadowNamed(link, leader.name().topic()))));
+    }
+
+    /** A broker that went silent cannot say that its partitions have a new leader. */
+    private void relocate(Link link, List<Tap> unheard) {
+        Sources sources = new Sources(
+                broker,
+                link.spec(),
+                unheard.stream().map(tap -> tap.copy().sourceTopic()).collect(Collectors.toSet()));
+        for (Tap tap : unheard) {
+            try {
+                if (Aligner.route(sources, tap.copy()).sourceEpoch()
+                        > tap.route().sourceEpoch()) {
+                    tap.release(null);
+                }
+            } catch (NoAnswer e) {
+                tap.release(Copy.Trouble.source(Futures.message(e)));
+            }
+        }
+    }
+
+    synchronized Feed feed(Sources.Route route) {
+        Feed feed = feeds.get(route.leader());
+        if (stopped) {
+            throw new NoAnswer("mirroring has stopped");
+        }
+        if (feed == null || !feed.endpoint().equals(route.endpoint())) {
+            Optional.ofNullable(feed).ifPresent(Feed::stop);
+            feed = new Feed(this, route.endpoint());
+            feeds.put(route.leader(), feed);
+            feed.start();
+        }
+        return feed;
+    }
+
+    Dialer dialer() {
+        return broker.network().peerConnections().dialer();
+    }
+
+    Throttle throttle() {
+        return throttle;
+    }
+
+    SyncClock clock() {
+        return clock;
+    }
+
+    /** Smaller under a throttle, which is overdrawn by the answers in flight. */
+    int maxAnswerBytes() {
+        long limit = throttle.limit();
+        long all = limit > 0 ? Math.min(limit / 8, MEMORY_BYTES) : MEMORY_BYTES;
+        return (int) Math.min(MAX_ANSWER_BYTES, all / Math.max(1, feeds.size()));
+    }
+
+    void fetched(int bytes, boolean backlog) {
+        fetchedBytes.add(bytes);
+        if (backlog) {
+            throttle.spend(bytes, System.nanoTime());
+        }
+    }
+
+    long fetchedBytes() {
+        return fetchedBytes.sum();
+    }
+}

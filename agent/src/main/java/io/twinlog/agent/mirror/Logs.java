@@ -1,0 +1,77 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.Lineage;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Questions about any local replica. */
+final class Logs {
+    private Logs() {}
+
+    /** The link that covers a topic, or whose shadow it is. */
+    static @Nullable Link linkOf(LinkView view, String topic) {
+        Link link = view.linkOfTopic(topic);
+        return link != null ? link : view.linkOfShadow(topic);
+    }
+
+    /** Whether a log holds only what another cluster wrote: on a standby, and in a shadow always. */
+    static boolean isCopy(LinkView view, String topic) {
+        Link link = view.linkOfTopic(topic);
+        return link != null ? !link.phase().writerSide() : view.linkOfShadow(topic) != null;
+    }
+
+    static @Nullable Shadow shadowNamed(Link link, String topic) {
+        for (Shadow shadow : Shadow.values()) {
+            if (Internal.isTwinlogs(topic) && shadow.topic(link.spec()).equals(topic)) {
+                return shadow;
+            }
+        }
+        return null;
+    }
+
+    /** The cuts with which this cluster began the generation that it writes. */
+    static Optional<Cuts> cuts(LinkView view, Link link) {
+        return view.attachment(link.name(), Cuts.KEY, Cuts.class)
+                .filter(cuts -> link.phase().writerSide() && cuts.generation() == link.generation());
+    }
+
+    static PartitionId id(UnifiedLog log) {
+        return new PartitionId(
+                LinkView.id(log.topicId().orElse(Uuid.ZERO_UUID)),
+                log.topicPartition().partition());
+    }
+
+    static Lineage lineage(UnifiedLog log) {
+        // The end first: an epoch is noted before its records are appended.
+        long end = log.logEndOffset();
+        List<Lineage.Era> eras = log.leaderEpochCache().epochEntries().stream()
+                .map(entry -> new Lineage.Era(entry.epoch(), entry.startOffset()))
+                .toList();
+        return new Lineage(log.logStartOffset(), end, eras);
+    }
+
+    static Alignment.Log describe(UnifiedLog log, Map<TopicPartition, Long> cleanedBelow) {
+        return new Alignment.Log(
+                lineage(log), Math.min(cleanedBelow.getOrDefault(log.topicPartition(), 0L), log.logEndOffset()));
+    }
+
+    static Optional<Partition> partition(Broker broker, TopicPartition name) {
+        return scala.jdk.javaapi.OptionConverters.toJava(
+                        broker.server().replicaManager().onlinePartition(name))
+                .filter(partition -> partition.log().isDefined());
+    }
+}

@@ -1,0 +1,53 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.History;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes to the history what a standby dropped or never got. */
+final class Losses {
+    enum Kind {
+        TRUNCATION("truncation", "Quarantined and dropped records that the writer does not have"),
+        CUT("cut", "Quarantined and dropped records beyond the recovery point"),
+        GAP("gap", "The writer deleted records before they were copied"),
+        RECOPY("recopy", "Began to copy again, since compaction had gone past what both sides share");
+
+        private final String word;
+        private final String summary;
+
+        Kind(String word, String summary) {
+            this.word = word;
+            this.summary = summary;
+        }
+    }
+
+    private Losses() {}
+
+    static CompletableFuture<Done> record(Broker broker, Link link, Kind kind, List<Suffix> ranges) {
+        List<Suffix> sorted = ranges.stream()
+                .sorted(Comparator.comparing(Suffix::topic).thenComparingInt(Suffix::partition))
+                .toList();
+        // The same for a repeated attempt.
+        UUID id = UUID.nameUUIDFromBytes(
+                (link.spec().id() + "/" + link.generation() + sorted).getBytes(StandardCharsets.UTF_8));
+        String summary = kind.summary + ", in " + sorted.size() + (sorted.size() == 1 ? " partition." : " partitions.");
+        return broker.service(History.class)
+                .record(new Event(
+                        kind.word + "-" + id,
+                        System.currentTimeMillis(),
+                        link.name(),
+                        link.generation(),
+                        kind.word,
+                        summary,
+                        sorted,
+                        null));
+    }
+}

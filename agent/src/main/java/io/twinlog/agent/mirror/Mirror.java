@@ -1,0 +1,126 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.call.Threads;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import kafka.cluster.Partition;
+import org.apache.kafka.image.MetadataDelta;
+
+/**
+ * The data path. On a standby, each leader's {@link Copy} is aligned with the writer's log ({@link Aligner}) and then
+ * fed from it ({@link Feed}), until a flip cuts it ({@link Cutter}).
+ */
+public final class Mirror implements Component, Openings {
+    private static final int REPAIR_THREADS = 32;
+
+    final Broker broker;
+    final SourceLogs sourceLogs;
+    final Cleaning cleaning;
+    final Elections elections;
+    final EpochCheckpoints checkpoints = new EpochCheckpoints();
+
+    private final Absences absences;
+    private final Map<String, LinkMirror> mirrors = new ConcurrentHashMap<>();
+    private final ExecutorService repairs = pool("repair", REPAIR_THREADS);
+    private final ExecutorService inspections =
+            pool("cut", Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+    public Mirror(Broker broker) {
+        Internals.check();
+        this.broker = broker;
+        absences = new Absences(broker);
+        sourceLogs = new SourceLogs(broker);
+        cleaning = new Cleaning(broker);
+        elections = new Elections(broker, absences);
+        new Cutter(broker, absences, inspections, repairs);
+        new Reconciler(broker, absences, this::copies);
+        broker.provide(Openings.class, this);
+        broker.health()
+                .register((link, report) -> mirrorOf(link).ifPresent(mirror -> MirrorHealth.report(mirror, report)));
+    }
+
+    /** Its queue holds one task of each partition at most. */
+    private static ExecutorService pool(String name, int threads) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Threads.factory(name));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    @Override
+    public void start() {
+        MirrorHooks.mirror = this;
+        broker.threads().repeat("epoch-files", Duration.ofSeconds(5), checkpoints::writeOld);
+        broker.threads().repeat("absences", Duration.ofSeconds(5), absences::tidy);
+        broker.threads()
+                .repeat(
+                        "cleaning",
+                        Cleaning.ANNOUNCE_EVERY,
+                        () -> broker.links().forEach(link -> cleaning.announce(link, copies(link))));
+    }
+
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        elections.newView();
+    }
+
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        mirrors.entrySet().removeIf(entry -> {
+            boolean over = !entry.getValue().serves(view.link(entry.getKey()));
+            if (over) {
+                entry.getValue().stop();
+            }
+            return over;
+        });
+        for (Link link : view.links()) {
+            LinkMirror mirror = mirrors.get(link.name());
+            if (mirror == null && link.phase().mirrors()) {
+                mirror = new LinkMirror(broker, link, repairs);
+                mirrors.put(link.name(), mirror);
+                mirror.start();
+            } else if (mirror != null && (delta.topicsDelta() != null || !link.equals(previous.link(link.name())))) {
+                mirror.leadersChanged();
+            }
+        }
+    }
+
+    @Override
+    public void stop() {
+        mirrors.values().forEach(LinkMirror::stop);
+        repairs.shutdown();
+        inspections.shutdown();
+    }
+
+    @Override
+    public boolean isOpen(Link link, Partition partition) {
+        Set<PartitionId> pending =
+                Logs.cuts(broker.view(), link).map(Cuts::pending).orElse(Set.of());
+        var log = partition.log();
+        return pending.isEmpty() || (log.isDefined() && !pending.contains(Logs.id(log.get())));
+    }
+
+    private Optional<LinkMirror> mirrorOf(Link link) {
+        return Optional.ofNullable(mirrors.get(link.name())).filter(mirror -> mirror.serves(link));
+    }
+
+    private Collection<Copy> copies(Link link) {
+        return mirrorOf(link).map(LinkMirror::copies).orElse(List.of());
+    }
+}

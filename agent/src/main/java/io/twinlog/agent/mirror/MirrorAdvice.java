@@ -1,0 +1,135 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.core.link.Position;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.Optional;
+import kafka.cluster.Partition;
+import kafka.network.Acceptor;
+import kafka.server.OffsetTruncationState;
+import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** The advice that joins Kafka's logs to {@link MirrorHooks}. */
+@SuppressWarnings("UnusedVariable")
+final class MirrorAdvice {
+    private MirrorAdvice() {}
+
+    static final class Elect {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.This Partition partition) {
+            MirrorHooks.beforeElection(partition);
+        }
+
+        @Advice.OnMethodExit(onThrowable = Throwable.class)
+        static void exit(@Advice.This Partition partition) {
+            MirrorHooks.afterElection(partition);
+        }
+    }
+
+    static final class AssignEpoch {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(
+                @Advice.This UnifiedLog log, @Advice.Argument(0) int leaderEpoch, @Advice.Argument(1) long start) {
+            return MirrorHooks.assignEpoch(log, leaderEpoch, start);
+        }
+    }
+
+    static final class EndOfEpoch {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This UnifiedLog log,
+                @Advice.Argument(0) int leaderEpoch,
+                @Advice.Return(readOnly = false) Optional<OffsetAndEpoch> end) {
+            end = MirrorHooks.endOfEpoch(log, leaderEpoch, end);
+        }
+    }
+
+    static final class Flush {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.This UnifiedLog log) {
+            MirrorHooks.beforeFlush(log);
+        }
+    }
+
+    static final class TruncatePartition {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(
+                @Advice.This Partition partition, @Advice.Argument(0) long offset, @Advice.Argument(1) boolean future) {
+            return MirrorHooks.truncate(partition, offset, future);
+        }
+    }
+
+    static final class TruncateLog {
+        @Advice.OnMethodEnter
+        static Optional<Integer> enter(@Advice.This UnifiedLog log) {
+            return log.latestEpoch();
+        }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This UnifiedLog log,
+                @Advice.Enter Optional<Integer> lastEpoch,
+                @Advice.Return boolean droppedRecords) {
+            MirrorHooks.afterTruncation(log, lastEpoch, droppedRecords);
+        }
+    }
+
+    static final class TruncateFollower {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(0) TopicPartition partition,
+                @Advice.Return(readOnly = false) OffsetTruncationState state) {
+            state = MirrorHooks.followerTruncation(partition, state);
+        }
+    }
+
+    static final class Clean {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.Argument(0) UnifiedLog log,
+                @Advice.Argument(1) long firstDirty,
+                @Advice.Argument(value = 2, readOnly = false) long end) {
+            end = MirrorHooks.cleanBelow(log, firstDirty, end);
+        }
+    }
+
+    static final class Expire {
+        @Advice.OnMethodExit
+        static void exit(@Advice.This UnifiedLog log, @Advice.Return(readOnly = false) List<LogSegment> segments) {
+            segments = MirrorHooks.expiredSegments(log, segments);
+        }
+    }
+
+    static final class StreamSession {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(0) FetchResponseData.PartitionData answer,
+                @Advice.Argument(1) boolean sending,
+                @Advice.FieldValue("fetcherLogStartOffset") long mark,
+                @Advice.FieldValue(value = "fetchOffset", readOnly = false) long offset,
+                @Advice.FieldValue(value = "lastFetchedEpoch", readOnly = false) Optional<Integer> lastEpoch) {
+            Position next = sending ? MirrorHooks.streamedTo(mark, answer) : null;
+            if (next != null) {
+                offset = next.offset();
+                lastEpoch = next.leaderEpoch() < 0 ? Optional.empty() : Optional.of(next.leaderEpoch());
+            }
+        }
+    }
+
+    static final class Accept {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(
+                @Advice.This Acceptor acceptor,
+                @Advice.FieldValue("sendBufferSize") int sendBufferBytes,
+                @Advice.Argument(0) SocketChannel socket)
+                throws IOException {
+            return MirrorHooks.accept(acceptor, sendBufferBytes, socket);
+        }
+    }
+}

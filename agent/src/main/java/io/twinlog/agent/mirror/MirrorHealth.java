@@ -1,0 +1,58 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Health;
+import io.twinlog.core.report.PartitionLag;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.SyncHealth;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Reports the lag and the troubles of a broker's copies. */
+final class MirrorHealth {
+    private MirrorHealth() {}
+
+    static void report(LinkMirror mirror, Health.Report report) {
+        Map<Copy.Trouble.Kind, List<String>> troubles = new TreeMap<>();
+        long shadowLag = 0;
+        for (Copy copy : mirror.copies()) {
+            PartitionLag lag = copy.lag();
+            if (copy.shadow == null) {
+                report.lags().add(lag);
+            } else {
+                shadowLag += Objects.requireNonNullElse(lag.lagRecords(), 0L);
+            }
+            Copy.Trouble trouble = copy.trouble();
+            if (trouble != null) {
+                troubles.computeIfAbsent(trouble.kind(), kind -> new ArrayList<>())
+                        .add(copy.sourceTopic() + "-" + copy.leader.id().index() + ": " + trouble.detail());
+            }
+        }
+        report.figures().put("mirrored_bytes", mirror.fetchedBytes());
+        report.figures().put("shadow_lag_records", shadowLag);
+        if (!mirror.copies().isEmpty()) {
+            String error = troubles.values().stream()
+                    .map(MirrorHealth::summary)
+                    .findFirst()
+                    .orElse(null);
+            report.syncs().add(new SyncHealth("mirror", mirror.clock().health().successAgeMs(), error));
+        }
+        List<String> faults = troubles.get(Copy.Trouble.Kind.FAULT);
+        if (faults != null) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "mirror-stopped",
+                                    true,
+                                    "Mirroring has stopped at " + summary(faults) + ".",
+                                    "Remove the cause; for a corrupt batch, elect another replica on the writer. It is retried every few seconds."));
+        }
+    }
+
+    static String summary(List<String> items) {
+        return Collections.min(items) + (items.size() > 1 ? " (and " + (items.size() - 1) + " more)" : "");
+    }
+}

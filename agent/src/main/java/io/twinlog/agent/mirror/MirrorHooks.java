@@ -1,0 +1,137 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Position;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import kafka.cluster.Partition;
+import kafka.network.Acceptor;
+import kafka.server.OffsetTruncationState;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.network.SocketServerConfigs;
+import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** What mirroring's advice calls. A log that no link covers, and the metadata log, behave as in stock Kafka. */
+public final class MirrorHooks {
+    static volatile @Nullable Mirror mirror;
+
+    private MirrorHooks() {}
+
+    private static @Nullable Link linkOf(TopicPartition partition) {
+        Mirror running = mirror;
+        return running == null ? null : Logs.linkOf(running.broker.view(), partition.topic());
+    }
+
+    private static Mirror mirror() {
+        return Objects.requireNonNull(mirror);
+    }
+
+    public static void beforeElection(Partition partition) {
+        mirror().elections.begin(partition);
+    }
+
+    public static void afterElection(Partition partition) {
+        mirror().elections.end(partition);
+    }
+
+    /** Returns whether Kafka must not record the epoch. */
+    public static boolean assignEpoch(UnifiedLog log, int leaderEpoch, long start) {
+        Link link = linkOf(log.topicPartition());
+        if (link == null) {
+            return false;
+        }
+        return (mirror().elections.isElecting() && mirror().elections.beforeEpoch(link, log))
+                || mirror().checkpoints.assignLater(log, leaderEpoch, start);
+    }
+
+    /** For an epoch above the log's last, answers as if the leader's own epoch began at the log's end. */
+    public static Optional<OffsetAndEpoch> endOfEpoch(UnifiedLog log, int leaderEpoch, Optional<OffsetAndEpoch> stock) {
+        if (stock.isPresent() || leaderEpoch < 0 || linkOf(log.topicPartition()) == null) {
+            return stock;
+        }
+        long end = log.logEndOffset();
+        int latest = log.latestEpoch().orElse(leaderEpoch);
+        // An append may have begun a later epoch since Kafka looked.
+        return latest > leaderEpoch ? log.endOffsetForEpoch(leaderEpoch) : Optional.of(new OffsetAndEpoch(end, latest));
+    }
+
+    public static void beforeFlush(UnifiedLog log) {
+        Mirror running = mirror;
+        if (running != null) {
+            running.checkpoints.write(log);
+        }
+    }
+
+    /** Returns whether the partition has been truncated. */
+    public static boolean truncate(Partition partition, long offset, boolean future) {
+        return !future
+                && linkOf(partition.topicPartition()) != null
+                && Truncations.truncateUnflushed(partition, offset);
+    }
+
+    public static void afterTruncation(UnifiedLog log, Optional<Integer> lastEpoch, boolean droppedRecords) {
+        if (linkOf(log.topicPartition()) != null) {
+            Truncations.after(log, lastEpoch, droppedRecords);
+        }
+    }
+
+    public static OffsetTruncationState followerTruncation(TopicPartition name, OffsetTruncationState stock) {
+        if (linkOf(name) == null) {
+            return stock;
+        }
+        Broker broker = mirror().broker;
+        return Logs.partition(broker, name)
+                .map(partition -> Truncations.followerOffset(broker, partition.localLogOrException(), stock.offset()))
+                .map(offset -> new OffsetTruncationState(offset, stock.truncationCompleted()))
+                .orElse(stock);
+    }
+
+    /** The end of the range that the cleaner may take. */
+    public static long cleanBelow(UnifiedLog log, long firstDirty, long stock) {
+        return stock <= firstDirty
+                ? stock
+                : Math.max(firstDirty, Math.min(stock, mirror().cleaning.limit(log)));
+    }
+
+    public static List<LogSegment> expiredSegments(UnifiedLog log, List<LogSegment> stock) {
+        Mirror running = mirror;
+        return running != null
+                        && Logs.isCopy(
+                                running.broker.view(), log.topicPartition().topic())
+                ? Cleaning.belowStart(log, stock)
+                : stock;
+    }
+
+    /** Where a fetch session's partition goes on after an answer; null if its reader says so itself. */
+    public static @Nullable Position streamedTo(long mark, FetchResponseData.PartitionData answer) {
+        return mark == FetchStream.STREAMED && FetchResponse.recordsSize(answer) > 0
+                ? FetchStream.after(FetchResponse.recordsOrFail(answer))
+                : null;
+    }
+
+    /**
+     * Kafka's default send buffer carries 3 MB/s at most over a 60 ms line, so where the other cluster mirrors, the
+     * kernel sizes it. Returns whether the socket has been set up.
+     */
+    public static boolean accept(Acceptor acceptor, int sendBufferBytes, SocketChannel socket) throws IOException {
+        Mirror running = mirror;
+        if (running == null
+                || sendBufferBytes != SocketServerConfigs.SOCKET_SEND_BUFFER_BYTES_DEFAULT
+                || !running.sourceLogs.servesPeer(acceptor.endPoint().listener())) {
+            return false;
+        }
+        socket.configureBlocking(false);
+        socket.socket().setTcpNoDelay(true);
+        socket.socket().setKeepAlive(true);
+        return true;
+    }
+}

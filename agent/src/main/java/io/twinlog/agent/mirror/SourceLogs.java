@@ -1,0 +1,91 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.mirror.Alignment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
+
+/** The writer's side of an alignment: describes the logs that a broker leads. */
+final class SourceLogs {
+    private final Broker broker;
+    private final Set<String> peerListeners = ConcurrentHashMap.newKeySet();
+
+    /** To a broker of the writer. */
+    record DescribeSources(String link, UUID linkId, List<Wanted> partitions) implements Call<Described> {}
+
+    record Wanted(PartitionId id, int sourceEpoch) {}
+
+    /** @param logs in the order asked; null where the broker does not lead in that epoch, or has not cut the log yet */
+    record Described(LinkState state, List<@Nullable SourceLog> logs) {}
+
+    /** @param cut where this generation began; -1 if it did not begin with a cut */
+    record SourceLog(Alignment.Log log, long highWatermark, long cut) {}
+
+    SourceLogs(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(DescribeSources.class, Access.NODE, this::describe);
+    }
+
+    /** Whether the other cluster mirrors through this listener. It aligns before it connects to fetch. */
+    boolean servesPeer(String listener) {
+        return peerListeners.contains(listener);
+    }
+
+    private Described describe(DescribeSources call, Caller caller) {
+        LinkView view = broker.view();
+        Link link = view.link(call.link());
+        if (link == null || !link.spec().id().equals(call.linkId())) {
+            throw new NoAnswer("the other cluster does not have link " + call.link());
+        }
+        RequestContext context = caller.context();
+        if (context != null) {
+            peerListeners.add(context.listenerName.value());
+        }
+        Map<TopicPartition, Long> cleanedBelow = Internals.cleanedBelow(broker);
+        Optional<Cuts> cuts = Logs.cuts(view, link);
+        List<@Nullable SourceLog> logs = new ArrayList<>();
+        for (Wanted wanted : call.partitions()) {
+            int index = logs.size();
+            logs.add(null);
+            TopicImage topic =
+                    view.image().topics().getTopic(LinkView.kafkaId(wanted.id().topic()));
+            if (topic == null
+                    || cuts.filter(made -> made.pending().contains(wanted.id())).isPresent()) {
+                continue;
+            }
+            long cut = cuts.map(made -> made.positions().get(wanted.id()))
+                    .map(Position::offset)
+                    .orElse(-1L);
+            Logs.partition(broker, new TopicPartition(topic.name(), wanted.id().index()))
+                    .map(partition -> new Leader(broker, partition, wanted.id(), wanted.sourceEpoch()))
+                    .ifPresent(leader -> leader.shared(
+                            () -> true,
+                            () -> logs.set(
+                                    index,
+                                    new SourceLog(
+                                            Logs.describe(leader.log(), cleanedBelow),
+                                            leader.log().highWatermark(),
+                                            cut))));
+        }
+        return new Described(link.state(), logs);
+    }
+}

@@ -1,0 +1,59 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import kafka.cluster.Partition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** Makes every truncation of a linked log safe and cheap, on leaders and followers alike. */
+final class Truncations {
+    private Truncations() {}
+
+    /**
+     * Truncates without rewriting the directory's recovery checkpoint, if this log's entry there stays true.
+     *
+     * @return whether it did
+     */
+    static boolean truncateUnflushed(Partition partition, long offset) {
+        Lock lock = Internals.lock(partition).readLock();
+        lock.lock();
+        try {
+            var log = partition.log();
+            boolean unflushed = log.isDefined()
+                    && offset >= log.get().recoveryPoint()
+                    && offset >= log.get().activeSegment().baseOffset();
+            if (unflushed) {
+                log.get().truncateTo(offset);
+            }
+            return unflushed;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** @param lastEpoch the log's latest epoch before the truncation */
+    static void after(UnifiedLog log, Optional<Integer> lastEpoch, boolean droppedRecords) {
+        // Recovery adds missing epochs to the file, but would not remove this one.
+        if (!log.latestEpoch().equals(lastEpoch)) {
+            Internals.writeEpochs(log);
+        }
+        // A fetch answer on its way refers to places in the file, so new batches must never be written to those.
+        if (droppedRecords) {
+            try {
+                log.roll();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /** Where a follower must truncate to. If it compacted with what it now drops, it starts again. */
+    static long followerOffset(Broker broker, UnifiedLog log, long offset) {
+        boolean spoilt = offset < log.activeSegment().baseOffset()
+                && Internals.cleanedBelow(broker).getOrDefault(log.topicPartition(), 0L) > offset;
+        return spoilt ? Math.min(offset, log.logStartOffset()) : offset;
+    }
+}

@@ -1,0 +1,84 @@
+package io.twinlog.core.mirror;
+
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Position;
+import java.util.List;
+
+/**
+ * Which leader epoch wrote each part of a log. Two logs that hold records of one epoch agree up to the last such record
+ * that both have, so lineages alone show where two logs part.
+ *
+ * @param eras in order; an era that holds no record yet is left out
+ */
+public record Lineage(long start, long end, List<Era> eras) {
+    public record Era(int leaderEpoch, long start) {}
+
+    public Lineage {
+        eras = eras.stream().filter(era -> era.start() < end).toList();
+    }
+
+    public boolean isEmpty() {
+        return start >= end;
+    }
+
+    /** The place before an offset. */
+    public Position position(long offset) {
+        int leaderEpoch = -1;
+        for (Era era : eras) {
+            if (era.start() < offset) {
+                leaderEpoch = era.leaderEpoch();
+            }
+        }
+        return new Position(offset, leaderEpoch);
+    }
+
+    /** Where the records of this band and later ones begin; the log's end if there are none. */
+    public long startOfBand(int band) {
+        return endOf(EpochBands.firstEpoch(band) - 1);
+    }
+
+    /** This log without the records of a band and later ones. */
+    public Lineage belowBand(int band) {
+        return new Lineage(start, startOfBand(band), eras);
+    }
+
+    /**
+     * The first offset of this log that the other one contradicts or does not reach. Records older than the other's
+     * memory count as shared.
+     */
+    public long sharedEnd(Lineage other) {
+        long shared = Math.min(end, other.end);
+        // Each turn drops an era that the other log lacks. Several elections in a row leave several such eras.
+        while (true) {
+            int leaderEpoch = position(shared).leaderEpoch();
+            if (leaderEpoch < 0) {
+                return shared;
+            }
+            long limit = Math.min(shared, other.endOf(leaderEpoch));
+            if (other.remembersBefore(leaderEpoch) && !other.has(leaderEpoch)) {
+                limit = Math.min(limit, endOf(leaderEpoch - 1));
+            }
+            if (limit == shared) {
+                return shared;
+            }
+            shared = limit;
+        }
+    }
+
+    private long endOf(int leaderEpoch) {
+        for (Era era : eras) {
+            if (era.leaderEpoch() > leaderEpoch) {
+                return era.start();
+            }
+        }
+        return end;
+    }
+
+    private boolean has(int leaderEpoch) {
+        return eras.stream().anyMatch(era -> era.leaderEpoch() == leaderEpoch);
+    }
+
+    private boolean remembersBefore(int leaderEpoch) {
+        return !eras.isEmpty() && eras.get(0).leaderEpoch() < leaderEpoch;
+    }
+}
