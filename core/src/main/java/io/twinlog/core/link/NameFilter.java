@@ -9,10 +9,10 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Selects the names that match one include pattern and no exclude pattern, in full. Patterns are RE2. */
 public record NameFilter(List<String> include, List<String> exclude) {
-    public static final NameFilter ALL = new NameFilter(List.of(".*"), List.of());
-    public static final NameFilter NONE = new NameFilter(List.of(), List.of());
     private static final int MAX_COMPILED = 10_000;
     private static final Map<String, Pattern> COMPILED = new ConcurrentHashMap<>();
+    public static final NameFilter ALL = new NameFilter(List.of(".*"), List.of());
+    public static final NameFilter NONE = new NameFilter(List.of(), List.of());
 
     public NameFilter {
         include = List.copyOf(include);
