@@ -71,9 +71,15 @@ public final class PointFollower {
         ask();
     }
 
-    /** Completes once a point of this generation is stored. */
+    /** Completes once a point of this generation is stored, and fails if a topic has yet to join it. */
     public CompletableFuture<Done> firstPoint() {
-        return firstPoint.copy();
+        return firstPoint.thenApply(stored -> {
+            Set<PartitionId> unmarked = unmarked();
+            if (!unmarked.isEmpty()) {
+                throw new NoAnswer(describe(unmarked) + " must catch up to join the recovery point");
+            }
+            return stored;
+        });
     }
 
     /** Completes once the standby has replicated up to a switchover's final point, and stored it. */
@@ -173,10 +179,12 @@ public final class PointFollower {
     private Set<PartitionId> stale() {
         Set<PartitionId> stale = new HashSet<>(keeper.overdue(REFRESH));
         if (firstPoint.isDone()) {
-            standby.layout().all().stream()
-                    .filter(partition -> !keeper.hasMark(partition))
-                    .forEach(stale::add);
+            stale.addAll(unmarked());
         }
         return stale;
+    }
+
+    private Set<PartitionId> unmarked() {
+        return standby.layout().all().stream().filter(partition -> !keeper.hasMark(partition)).collect(Collectors.toSet());
     }
 }

@@ -1,0 +1,106 @@
+package io.twinlog.core.point;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+
+class PointSimulationTest {
+    /** Raise it for a longer search: {@code -Dseeds=10000}. */
+    private static final int SEEDS = Integer.getInteger("seeds", 100);
+
+    private static final int SEEDS_TO_FIND_A_FAULT = 2000;
+
+    @Test
+    void keepsEveryTransactionWholeThroughFaultsAndThenCatchesUp() {
+        List<String> broken = LongStream.range(0, SEEDS).parallel().boxed()
+                .flatMap(seed -> Simulation.trial(seed, Weakening.NONE).map(promise -> "seed " + seed + ": " + promise).stream())
+                .toList();
+
+        assertThat(broken).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(value = Weakening.class, mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void noticesWhenARuleIsWeakened(Weakening weakening) {
+        Stream<String> broken = LongStream.range(0, SEEDS_TO_FIND_A_FAULT).boxed().flatMap(seed -> Simulation.trial(seed, weakening).stream());
+
+        assertThat(broken.filter(promise -> !promise.contains("never caught up")).findFirst()).isPresent();
+    }
+
+    @Test
+    void isNotHeldUpByAPartitionThatNoTransactionUses() {
+        Simulation simulation = afterFirstPoint();
+
+        simulation.writer.bystander.mirrorStopped = true;
+        simulation.writer.bystander.leader = -1;
+
+        assertThat(simulation.run(Duration.ofSeconds(25))).isEmpty();
+        assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
+    void waitsForTheInputThatTransactionsRead() {
+        Simulation simulation = afterFirstPoint();
+
+        simulation.writer.input.mirrorStopped = true;
+
+        assertThat(simulation.run(Duration.ofSeconds(3))).isEmpty();
+        assertThat(simulation.standby.pointAge()).isGreaterThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void holdsNobodyWhileACommitIsStuck() {
+        Simulation simulation = afterFirstPoint();
+        SimLog log = simulation.writer.outputs.get(0);
+        while (simulation.writer.transactionLogs.stream().map(each -> each.entries.get(each.entries.size() - 1))
+                .noneMatch(last -> last.kind == SimLog.Kind.PREPARED && last.transaction.commit && last.transaction.partitions.contains(log))) {
+            simulation.clock.run(Duration.ofMillis(1));
+        }
+
+        log.stuck = true;
+        simulation.run(Duration.ofSeconds(2));
+        int holds = simulation.writer.holds;
+
+        assertThat(simulation.run(Duration.ofSeconds(5))).isEmpty();
+        assertThat(simulation.writer.holds).isEqualTo(holds);
+    }
+
+    @Test
+    void holdsAndStoresNothingWhenIdle() {
+        Simulation simulation = afterFirstPoint();
+        simulation.writer.producing = false;
+        simulation.run(PointFollower.SWEEP.plusSeconds(1));
+        int holds = simulation.writer.holds;
+        int commits = simulation.standby.commits;
+
+        simulation.run(PointFollower.SWEEP.multipliedBy(3));
+
+        assertThat(simulation.writer.holds).isEqualTo(holds);
+        assertThat(simulation.standby.commits).isEqualTo(commits);
+        assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
+    void keepsTheStoredPiecesBounded() {
+        Simulation simulation = afterFirstPoint();
+
+        assertThat(simulation.run(Duration.ofSeconds(30))).isEmpty();
+
+        assertThat(simulation.standby.commits).isGreaterThan(2 * StoredPoint.MAX_PIECES);
+        assertThat(simulation.standby.attachments).hasSizeLessThan(StoredPoint.MAX_PIECES + 4);
+    }
+
+    private static Simulation afterFirstPoint() {
+        Simulation simulation = new Simulation(1, Weakening.NONE);
+        assertThat(simulation.run(Duration.ofSeconds(2))).isEmpty();
+        assertThat(simulation.survivors()).isNotEmpty();
+        return simulation;
+    }
+}

@@ -1,0 +1,102 @@
+package io.twinlog.core.point;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+import io.twinlog.core.point.MarkerGate.Ending;
+import io.twinlog.core.point.SimLog.Kind;
+
+/** The coordinator of one transaction log in one epoch, around the real gate. Once deposed it still answers. */
+final class SimCoordinator {
+    final MarkerGate<SimTransaction> gate;
+    private final SimWriter writer;
+    private final SimLog log;
+    private final int epoch;
+    private boolean loaded;
+
+    SimCoordinator(SimWriter writer, SimLog log, MarkerGate<SimTransaction> gate) {
+        this.writer = writer;
+        this.log = log;
+        this.gate = gate;
+        this.epoch = log.epoch;
+        writer.clock.within(40, this::load);
+    }
+
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    boolean isCurrent() {
+        return log.epoch == epoch;
+    }
+
+    private void load() {
+        loaded = isCurrent();
+        for (SimTransaction transaction : loaded ? writer.ending(log) : List.<SimTransaction>of()) {
+            Set<Kind> found = log.entries.stream().filter(entry -> entry.transaction == transaction).map(entry -> entry.kind).collect(Collectors.toSet());
+            if (found.contains(Kind.COMPLETED)) {
+                writer.finished(transaction);
+            } else if (found.contains(Kind.PREPARED)) {
+                decided(transaction, writer.weakening != Weakening.RESUMED_COMMIT_HELD);
+            } else {
+                end(transaction);
+            }
+        }
+    }
+
+    /** Before the log is loaded, the producer's request waits for that. */
+    void end(SimTransaction transaction) {
+        if (loaded) {
+            log.write(Kind.PREPARED, transaction, this::isCurrent, () -> decided(transaction, false));
+        }
+    }
+
+    private void decided(SimTransaction transaction, boolean resumed) {
+        if (gate.admit(new Ending<>(transaction.id(), Set.of(SimWriter.LINK.id()), transaction.commit, resumed, transaction))) {
+            send(transaction);
+        }
+    }
+
+    void send(SimTransaction transaction) {
+        Set<SimLog> unmarked = new HashSet<>(transaction.partitions);
+        for (SimLog partition : transaction.partitions) {
+            partition.write(transaction.commit ? Kind.COMMIT : Kind.ABORT, transaction, this::isCurrent, () -> {
+                unmarked.remove(partition);
+                if (unmarked.isEmpty()) {
+                    log.write(Kind.COMPLETED, transaction, this::isCurrent, () -> {
+                        gate.forget(transaction.id(), other -> other == transaction);
+                        writer.finished(transaction);
+                    });
+                }
+            });
+        }
+    }
+
+    /** The real search, over this log's records. */
+    boolean collect(long since, long until, Map<String, Set<Integer>> written) {
+        return CompletedCommits.collect(new CompletedCommits.Log() {
+            @Override
+            public long startOffset() {
+                return 0;
+            }
+
+            @Override
+            public boolean read(long from, long to, CompletedCommits reader) {
+                for (int offset = (int) from; offset < to; offset++) {
+                    SimLog.Entry entry = log.entries.get(offset);
+                    SimTransaction transaction = entry.transaction;
+                    if (transaction.commit && entry.kind == Kind.PREPARED) {
+                        reader.prepared(transaction.id(), transaction.partitions.stream()
+                                .collect(Collectors.groupingBy(partition -> partition.topic, Collectors.mapping(partition -> partition.id.index(), Collectors.toList()))));
+                    } else if (transaction.commit) {
+                        reader.completed(offset, transaction.id());
+                    }
+                }
+                return !writer.clock.fault(0.005);
+            }
+        }, since, until, written);
+    }
+}

@@ -1,0 +1,261 @@
+package io.twinlog.core.point;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.PointCalls.Commits;
+import io.twinlog.core.point.PointCalls.HoldCommits;
+import io.twinlog.core.point.PointCalls.Inputs;
+import io.twinlog.core.point.PointCalls.Led;
+import io.twinlog.core.point.PointCalls.ListInputs;
+import io.twinlog.core.point.PointCalls.NoteMarks;
+import io.twinlog.core.point.PointCalls.ReleaseCommits;
+import io.twinlog.core.point.PointCalls.Released;
+import io.twinlog.core.point.PointCalls.SurveyCommits;
+import io.twinlog.core.point.PointCalls.TakePoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+import io.twinlog.core.point.MarkerGate.Ending;
+import io.twinlog.core.point.SimLog.Kind;
+
+/** The writer's cluster: producers, coordinators and leaders that answer the real {@link Round}. */
+final class SimWriter {
+    static final int BROKERS = 3;
+    static final LinkVersion LINK = new LinkVersion("main", new UUID(7, 7), 1);
+
+    private static final int PRODUCERS = 6;
+    private static final Duration LANDING_LIMIT = Duration.ofMillis(750);
+
+    final SimClock clock;
+    final Weakening weakening;
+    final List<SimLog> outputs;
+    final List<SimLog> transactionLogs;
+    final SimLog input;
+    final SimLog offsets;
+    /** Written by no transaction, and read by none. */
+    final SimLog bystander;
+
+    final List<SimLog> all = new ArrayList<>();
+    final List<SimTransaction> committed = new ArrayList<>();
+    boolean producing = true;
+    int holds;
+
+    private final List<MarkerGate<SimTransaction>> gates = new ArrayList<>();
+    private final Map<SimLog, SimCoordinator> coordinators = new HashMap<>();
+    private final Map<Integer, SimTransaction> active = new TreeMap<>();
+    private SimLayout driversLayout;
+
+    SimWriter(SimClock clock, Weakening weakening) {
+        this.clock = clock;
+        this.weakening = weakening;
+        outputs = topic("output", new UUID(0, 1), 4);
+        input = topic("input", new UUID(0, 2), 1).get(0);
+        bystander = topic("bystander", new UUID(0, 3), 1).get(0);
+        offsets = topic("offsets", Shadow.OFFSETS.pointId(), 1).get(0);
+        transactionLogs = topic("transactions", Shadow.TRANSACTIONS.pointId(), 2);
+        IntStream.range(0, BROKERS).forEach(broker -> gates.add(new MarkerGate<>(clock::nanos, link -> MarkerGate.Passage.ALL)));
+        transactionLogs.forEach(log -> coordinators.put(log, new SimCoordinator(this, log, gates.get(log.leader))));
+        driversLayout = currentLayout();
+        clock.repeatWithin(600, () -> driversLayout = currentLayout());
+        clock.repeatWithin(40, () -> gates.forEach(this::sendWaiting));
+        clock.repeatWithin(100, () -> List.of(input, bystander).forEach(log -> log.write(Kind.PLAIN, SimTransaction.NONE, () -> producing && log.leader >= 0, () -> {})));
+        IntStream.range(0, PRODUCERS).forEach(producer -> clock.within(100, () -> begin(producer)));
+    }
+
+    SimLog log(PartitionId partition) {
+        return all.stream().filter(log -> log.id.equals(partition)).findAny().orElseThrow();
+    }
+
+    SimLog transactionLog(SimTransaction transaction) {
+        return transactionLogs.get(transaction.producer % transactionLogs.size());
+    }
+
+    /** A new leader, and for a transaction log a new coordinator. */
+    void elect(SimLog log, boolean unclean) {
+        MarkerGate<SimTransaction> old = gates.get(log.leader);
+        log.elect(unclean);
+        if (transactionLogs.contains(log)) {
+            ending(log).forEach(transaction -> old.forget(transaction.id(), any -> true));
+            coordinators.put(log, new SimCoordinator(this, log, gates.get(log.leader)));
+        }
+    }
+
+    List<SimTransaction> ending(SimLog log) {
+        return active.values().stream().filter(transaction -> transaction.written && transactionLog(transaction) == log).toList();
+    }
+
+    void finished(SimTransaction transaction) {
+        active.remove(transaction.producer);
+        if (transaction.commit) {
+            committed.add(transaction);
+        }
+        clock.within(80, () -> begin(transaction.producer));
+    }
+
+    CompletableFuture<PointDelta> take(TakePoint call) {
+        SimLayout known = driversLayout;
+        return Round.take(new Round.Writer() {
+            @Override
+            public Network network() {
+                return new Network() {
+                    @Override
+                    public <R> CompletableFuture<R> call(Address to, Call<R> local, Duration timeout) {
+                        return clock.call(0, timeout, () -> serve(((Address.Broker) to).id(), local));
+                    }
+                };
+            }
+
+            @Override
+            public long nanos() {
+                return clock.nanos();
+            }
+
+            @Override
+            public Layout layout() {
+                return known;
+            }
+
+            @Override
+            public CompletableFuture<Layout> confirmedLayout() {
+                return clock.call(0, Duration.ofSeconds(2), () -> CompletableFuture.completedFuture(confirmed(known)));
+            }
+        }, LINK, clock.uuid(), call);
+    }
+
+    private List<SimLog> topic(String name, UUID id, int partitions) {
+        List<SimLog> logs = IntStream.range(0, partitions).mapToObj(index -> new SimLog(clock, name, new PartitionId(id, index))).toList();
+        all.addAll(logs);
+        return logs;
+    }
+
+    private void begin(int producer) {
+        if (!producing) {
+            return;
+        }
+        List<SimLog> partitions = new ArrayList<>(outputs);
+        Collections.shuffle(partitions, clock.random);
+        partitions.subList(clock.random.nextInt(1, 4), partitions.size()).clear();
+        boolean consumes = clock.random.nextInt(4) == 0;
+        if (consumes) {
+            partitions.add(offsets);
+        }
+        SimLog source = clock.any(outputs);
+        List<SimTransaction> reads = source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
+                .filter(entry -> entry.kind == Kind.COMMIT).map(entry -> entry.transaction).toList();
+        SimTransaction transaction = new SimTransaction(producer, clock.random.nextInt(7) > 0, partitions, reads, consumes ? input.highWatermark : 0);
+        active.put(producer, transaction);
+        Set<SimLog> unwritten = new HashSet<>(partitions);
+        partitions.forEach(partition -> partition.write(Kind.DATA, transaction, () -> true, () -> {
+            unwritten.remove(partition);
+            if (unwritten.isEmpty()) {
+                transaction.written = true;
+                coordinator(transactionLog(transaction)).end(transaction);
+            }
+        }));
+    }
+
+    private SimCoordinator coordinator(SimLog log) {
+        return Objects.requireNonNull(coordinators.get(log));
+    }
+
+    private void sendWaiting(MarkerGate<SimTransaction> gate) {
+        for (Ending<SimTransaction> ending : gate.admitWaiting()) {
+            coordinator(transactionLog(ending.markers())).send(ending.markers());
+        }
+    }
+
+    private SimLayout currentLayout() {
+        return SimLayout.of(all, log -> new Layout.Leader(log.leader, log.epoch));
+    }
+
+    private SimLayout confirmed(SimLayout known) {
+        return SimLayout.of(all, log -> weakening == (transactionLogs.contains(log) ? Weakening.DEPOSED_COORDINATOR : Weakening.DEPOSED_LEADER)
+                ? Objects.requireNonNull(known.leader(log.id)) : new Layout.Leader(log.leader, log.epoch));
+    }
+
+    private CompletableFuture<?> serve(int broker, Call<?> call) {
+        MarkerGate<SimTransaction> gate = gates.get(broker);
+        if (call instanceof SurveyCommits survey) {
+            return commitsOnceLanded(gate, survey.logs());
+        }
+        if (call instanceof HoldCommits hold) {
+            holds++;
+            if (weakening != Weakening.NO_HOLD) {
+                // Now and then the broker is slow, which to its hold is as if the limit were shorter.
+                gate.hold(hold.round(), LINK.id(), clock.fault(0.05) ? Duration.ofMillis(5) : Round.HOLD_LIMIT);
+            }
+            return commitsOnceLanded(gate, hold.logs());
+        }
+        if (call instanceof ReleaseCommits release) {
+            boolean unbroken = gate.release(release.round());
+            sendWaiting(gate);
+            return CompletableFuture.completedFuture(new Released(unbroken || weakening == Weakening.HOLD_UNCONFIRMED || weakening == Weakening.NO_HOLD));
+        }
+        return CompletableFuture.completedFuture(call instanceof NoteMarks note ? marks(note.partitions()) : inputs(((ListInputs) call).logs()));
+    }
+
+    private CompletableFuture<Commits> commitsOnceLanded(MarkerGate<SimTransaction> gate, List<Led> logs) {
+        if (logs.stream().anyMatch(led -> led.leaderEpoch() == log(led.partition()).epoch && !coordinator(log(led.partition())).isLoaded())) {
+            throw new NoAnswer("loading");
+        }
+        CompletableFuture<Void> landing = weakening == Weakening.NO_DRAIN ? CompletableFuture.completedFuture(null) : gate.landing(LINK.id(), false);
+        clock.schedule(LANDING_LIMIT, () -> landing.completeExceptionally(new NoAnswer("a commit is stuck")));
+        return landing.thenApplyAsync(landed -> commits(logs), clock);
+    }
+
+    private Commits commits(List<Led> logs) {
+        Marks marks = marks(logs);
+        Map<String, Set<Integer>> written = new HashMap<>();
+        boolean known = true;
+        for (Led led : logs) {
+            Mark mark = marks.byPartition().get(led.partition());
+            Mark since = led.since();
+            if (mark == null) {
+                throw new NoAnswer("short of replicas");
+            }
+            known &= since == null || coordinator(log(led.partition())).collect(since.offset(), mark.offset(), written);
+        }
+        return new Commits(marks, known ? written : null);
+    }
+
+    private Marks marks(List<Led> partitions) {
+        Map<PartitionId, Mark> marks = new HashMap<>();
+        for (Led led : partitions) {
+            SimLog log = log(led.partition());
+            Mark deposed = log.deposed.get(led.leaderEpoch());
+            if (deposed != null) {
+                marks.put(log.id, deposed);
+            } else if (log.isSettled() || weakening == Weakening.LAGGING_HIGH_WATERMARK) {
+                marks.put(log.id, log.markAt(log.highWatermark));
+            }
+        }
+        return new Marks(marks);
+    }
+
+    private Inputs inputs(List<Led> logs) {
+        int from = (int) Math.min(offsets.highWatermark, Objects.requireNonNull(logs.get(0).since()).offset());
+        if (logs.get(0).leaderEpoch() != offsets.epoch) {
+            throw new NoAnswer("not the leader");
+        }
+        OptionalInt read = offsets.entries.subList(from, offsets.highWatermark).stream()
+                .filter(entry -> entry.kind == Kind.DATA).mapToInt(entry -> entry.transaction.inputOffset).max();
+        return new Inputs(read.isEmpty() || weakening == Weakening.INPUTS_IGNORED ? Map.of() : Map.of(input.topic, Map.of(0, (long) read.getAsInt())));
+    }
+}

@@ -1,0 +1,149 @@
+package io.twinlog.core.point;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+import io.twinlog.core.point.CommitTrail.Kept;
+import io.twinlog.core.point.SimLog.Kind;
+
+/** Two simulated clusters around the real recovery point. A failover is tried on paper again and again. */
+final class Simulation {
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
+    final SimClock clock;
+    final SimWriter writer;
+    final SimStandby standby;
+
+    private final Weakening weakening;
+    private final Set<SimTransaction> seenByReaders = new HashSet<>();
+
+    Simulation(long seed, Weakening weakening) {
+        this.weakening = weakening;
+        clock = new SimClock(seed);
+        writer = new SimWriter(clock, weakening);
+        standby = new SimStandby(clock, writer);
+    }
+
+    /** Runs with faults, then without; returns the first promise that was broken. */
+    static Optional<String> trial(long seed, Weakening weakening) {
+        Simulation simulation = new Simulation(seed, weakening);
+        SimClock clock = simulation.clock;
+        boolean unclean = weakening == Weakening.COVER_BY_OFFSET || (weakening == Weakening.NONE && seed % 2 == 1);
+        clock.faulty = true;
+        clock.repeatWithin(500, () -> simulation.injectFault(unclean));
+        Optional<String> broken = simulation.run(Duration.ofSeconds(10));
+        clock.faulty = false;
+        simulation.writer.producing = false;
+        return broken.or(() -> simulation.run(Duration.ofSeconds(8))).or(simulation::notConverged);
+    }
+
+    Optional<String> run(Duration time) {
+        Optional<String> broken = Optional.empty();
+        for (long i = 0; i < time.dividedBy(CHECK_INTERVAL) && broken.isEmpty(); i++) {
+            clock.run(CHECK_INTERVAL);
+            broken = check();
+        }
+        return broken;
+    }
+
+    /** The transactions that a failover would keep now. */
+    Set<SimTransaction> survivors() {
+        return failOver().values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+    }
+
+    private void injectFault(boolean unclean) {
+        if (!clock.faulty) {
+            return;
+        }
+        SimLog log = clock.any(writer.all);
+        switch (clock.random.nextInt(10)) {
+            case 0 -> standby.changeDriver();
+            case 1, 2 -> {
+                log.mirrorStopped = true;
+                clock.within(1500, () -> log.mirrorStopped = false);
+            }
+            case 3 -> {
+                log.stuck = true;
+                clock.within(1000, () -> log.stuck = false);
+            }
+            case 4, 5 -> writer.elect(clock.any(writer.transactionLogs), false);
+            default -> writer.elect(log, unclean && writer.outputs.contains(log) && clock.random.nextBoolean());
+        }
+    }
+
+    private Optional<String> notConverged() {
+        Set<SimTransaction> survivors = survivors();
+        boolean converged = !writer.committed.isEmpty() && writer.committed.stream().allMatch(each -> each.damaged || survivors.contains(each));
+        return converged ? Optional.empty() : Optional.of("the point never caught up");
+    }
+
+    private Optional<String> check() {
+        if (weakening == Weakening.STANDBY_UNCLEAN && clock.fault(0.1)) {
+            SimLog log = clock.any(writer.outputs);
+            log.truncateCopy(Math.max(0, log.copy.size() - 30));
+        }
+        Map<SimLog, Set<SimTransaction>> kept = failOver();
+        Set<SimTransaction> survivors = kept.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+        Set<SimTransaction> completed = completedBelowPoint();
+        List<SimTransaction> sound = survivors.stream().filter(each -> !each.damaged).toList();
+        for (SimLog log : kept.keySet()) {
+            seenByReaders.addAll(log.committedBelow(Long.MAX_VALUE, weakening == Weakening.READERS_NOT_HELD ? Long.MAX_VALUE : kept(log).stableOffset()));
+        }
+        if (sound.stream().anyMatch(each -> !each.commit || !each.partitions.stream().allMatch(log -> kept.getOrDefault(log, Set.of()).contains(each)))) {
+            return Optional.of("torn");
+        }
+        if (sound.stream().flatMap(each -> each.reads.stream()).anyMatch(read -> !read.damaged && !survivors.contains(read))) {
+            return Optional.of("kept a transaction that read a lost one");
+        }
+        if (sound.stream().anyMatch(each -> each.inputOffset > writer.input.copy.size())) {
+            return Optional.of("kept a transaction whose input was lost");
+        }
+        if (seenByReaders.stream().anyMatch(each -> !each.damaged && !survivors.contains(each))) {
+            return Optional.of("a reader saw a transaction that is lost");
+        }
+        if (weakening != Weakening.NO_POINT && !Set.copyOf(sound).equals(completed)) {
+            return Optional.of("the transaction log disagrees with the cut");
+        }
+        return Optional.empty();
+    }
+
+    private Map<SimLog, Set<SimTransaction>> failOver() {
+        Map<SimLog, Set<SimTransaction>> kept = new HashMap<>();
+        Stream.concat(writer.outputs.stream(), Stream.of(writer.offsets))
+                .forEach(log -> kept.put(log, log.committedBelow(kept(log).cutOffset(), Long.MAX_VALUE)));
+        return kept;
+    }
+
+    private Kept kept(SimLog log) {
+        int from = uncoveredFrom(log);
+        if (from < log.trail.knownFrom()) {
+            throw new AssertionError("The point is too far back for the trail");
+        }
+        return weakening == Weakening.NO_POINT ? Kept.ALL : log.trail.kept(from);
+    }
+
+    private int uncoveredFrom(SimLog log) {
+        Mark mark = Objects.requireNonNullElse(standby.durable.mark(log.id), Mark.START);
+        int offset = 0;
+        while (offset < log.copy.size() && mark.covers(offset, weakening == Weakening.COVER_BY_OFFSET ? -1 : log.copy.get(offset).epoch)) {
+            offset++;
+        }
+        return offset;
+    }
+
+    private Set<SimTransaction> completedBelowPoint() {
+        return writer.transactionLogs.stream()
+                .flatMap(log -> log.copy.subList(0, uncoveredFrom(log)).stream())
+                .filter(entry -> entry.kind == Kind.COMPLETED && entry.transaction.commit && !entry.transaction.damaged)
+                .map(entry -> entry.transaction)
+                .collect(Collectors.toSet());
+    }
+}

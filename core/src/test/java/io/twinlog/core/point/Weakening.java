@@ -1,0 +1,30 @@
+package io.twinlog.core.point;
+
+/** A rule that the simulated brokers break, to show that the simulation would notice. */
+enum Weakening {
+    NONE,
+    /** Every marker that has arrived is kept. */
+    NO_POINT,
+    /** Coordinators hold nothing. */
+    NO_HOLD,
+    /** Coordinators do not wait for the commits in flight. */
+    NO_DRAIN,
+    /** Coordinators say that their hold lasted even if it ran out. */
+    HOLD_UNCONFIRMED,
+    /** A commit that a new coordinator finds half written is held like a new one. */
+    RESUMED_COMMIT_HELD,
+    /** A new leader marks its high watermark before that has caught up. */
+    LAGGING_HIGH_WATERMARK,
+    /** Leaders' epochs are not checked after the round. */
+    DEPOSED_LEADER,
+    /** Coordinators' epochs are not checked after the round. */
+    DEPOSED_COORDINATOR,
+    /** A marker is covered by its offset alone, and the writer elects uncleanly. */
+    COVER_BY_OFFSET,
+    /** A standby partition loses its tail after the point became usable. */
+    STANDBY_UNCLEAN,
+    /** What transactions read is not waited for. */
+    INPUTS_IGNORED,
+    /** Readers of the standby are not held. */
+    READERS_NOT_HELD
+}
