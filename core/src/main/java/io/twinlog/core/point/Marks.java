@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /** A mark for each of many partitions, encoded as four numbers a partition. */
-public record Marks(Map<PartitionId, Mark> byPartition) {
+public final class Marks {
     public static final Marks NONE = new Marks(Map.of());
 
     private static final int ROW = 4;
@@ -20,9 +20,14 @@ public record Marks(Map<PartitionId, Mark> byPartition) {
     /** @param rows index, offset, epoch and distance back to the stable offset, of each partition in turn */
     record Packed(UUID topic, List<Long> rows) {}
 
-    @JsonCreator(mode = JsonCreator.Mode.DISABLED)
-    public Marks {
-        byPartition = Collections.unmodifiableMap(byPartition);
+    private final Map<PartitionId, Mark> byPartition;
+
+    public Marks(Map<PartitionId, Mark> byPartition) {
+        this.byPartition = Collections.unmodifiableMap(byPartition);
+    }
+
+    public Map<PartitionId, Mark> byPartition() {
+        return byPartition;
     }
 
     @JsonValue

@@ -185,6 +185,8 @@ public final class PointFollower {
     }
 
     private Set<PartitionId> unmarked() {
-        return standby.layout().all().stream().filter(partition -> !keeper.hasMark(partition)).collect(Collectors.toSet());
+        return standby.layout().all().stream()
+                .filter(partition -> !keeper.hasMark(partition))
+                .collect(Collectors.toSet());
     }
 }

@@ -1,15 +1,14 @@
 package io.twinlog.core.point;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.stream.LongStream;
 
 class PointSimulationTest {
     /** Raise it for a longer search: {@code -Dseeds=10000}. */
@@ -19,8 +18,11 @@ class PointSimulationTest {
 
     @Test
     void keepsEveryTransactionWholeThroughFaultsAndThenCatchesUp() {
-        List<String> broken = LongStream.range(0, SEEDS).parallel().boxed()
-                .flatMap(seed -> Simulation.trial(seed, Weakening.NONE).map(promise -> "seed " + seed + ": " + promise).stream())
+        List<String> broken = LongStream.range(0, SEEDS)
+                .parallel()
+                .boxed()
+                .flatMap(seed ->
+                        Simulation.trial(seed, Weakening.NONE).map(promise -> "seed " + seed + ": " + promise).stream())
                 .toList();
 
         assertThat(broken).isEmpty();
@@ -29,9 +31,13 @@ class PointSimulationTest {
     @ParameterizedTest
     @EnumSource(value = Weakening.class, mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void noticesWhenARuleIsWeakened(Weakening weakening) {
-        Stream<String> broken = LongStream.range(0, SEEDS_TO_FIND_A_FAULT).boxed().flatMap(seed -> Simulation.trial(seed, weakening).stream());
+        Stream<String> broken = LongStream.range(0, SEEDS_TO_FIND_A_FAULT)
+                .boxed()
+                .flatMap(seed -> Simulation.trial(seed, weakening).stream());
 
-        assertThat(broken.filter(promise -> !promise.contains("never caught up")).findFirst()).isPresent();
+        assertThat(broken.filter(promise -> !promise.contains("never caught up"))
+                        .findFirst())
+                .isPresent();
     }
 
     @Test
@@ -59,8 +65,11 @@ class PointSimulationTest {
     void holdsNobodyWhileACommitIsStuck() {
         Simulation simulation = afterFirstPoint();
         SimLog log = simulation.writer.outputs.get(0);
-        while (simulation.writer.transactionLogs.stream().map(each -> each.entries.get(each.entries.size() - 1))
-                .noneMatch(last -> last.kind == SimLog.Kind.PREPARED && last.transaction.commit && last.transaction.partitions.contains(log))) {
+        while (simulation.writer.transactionLogs.stream()
+                .map(each -> each.entries.get(each.entries.size() - 1))
+                .noneMatch(last -> last.kind == SimLog.Kind.PREPARED
+                        && last.transaction.commit
+                        && last.transaction.partitions.contains(log))) {
             simulation.clock.run(Duration.ofMillis(1));
         }
 

@@ -18,7 +18,8 @@ final class SimClock implements Loop {
     private record Event(long atNanos, long order, Runnable task) {}
 
     final Random random;
-    private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
     private long nanos;
     private long order;
     boolean faulty;
@@ -85,17 +86,19 @@ final class SimClock implements Loop {
     <R> CompletableFuture<R> call(int oneWayMs, Duration timeout, Supplier<CompletableFuture<?>> handler) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         schedule(timeout, () -> reply.completeExceptionally(new NoAnswer("timed out")));
-        carry(oneWayMs, () -> CompletableFuture.completedFuture(handler)
-                .thenCompose(serve -> serve.get().thenApply(Object.class::cast))
-                .whenComplete((answer, failure) -> carry(oneWayMs, () -> {
-                    if (failure == null) {
-                        reply.complete((R) answer);
-                    } else if (Futures.cause(failure) instanceof NoAnswer) {
-                        reply.completeExceptionally(failure);
-                    } else {
-                        throw new AssertionError(failure);
-                    }
-                })));
+        carry(
+                oneWayMs,
+                () -> CompletableFuture.completedFuture(handler)
+                        .thenCompose(serve -> serve.get().thenApply(Object.class::cast))
+                        .whenComplete((answer, failure) -> carry(oneWayMs, () -> {
+                            if (failure == null) {
+                                reply.complete((R) answer);
+                            } else if (Futures.cause(failure) instanceof NoAnswer) {
+                                reply.completeExceptionally(failure);
+                            } else {
+                                throw new AssertionError(failure);
+                            }
+                        })));
         return reply;
     }
 

@@ -1,13 +1,12 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.point.MarkerGate.Ending;
+import io.twinlog.core.point.SimLog.Kind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-
-import io.twinlog.core.point.MarkerGate.Ending;
-import io.twinlog.core.point.SimLog.Kind;
 
 /** The coordinator of one transaction log in one epoch, around the real gate. Once deposed it still answers. */
 final class SimCoordinator {
@@ -36,7 +35,10 @@ final class SimCoordinator {
     private void load() {
         loaded = isCurrent();
         for (SimTransaction transaction : loaded ? writer.ending(log) : List.<SimTransaction>of()) {
-            Set<Kind> found = log.entries.stream().filter(entry -> entry.transaction == transaction).map(entry -> entry.kind).collect(Collectors.toSet());
+            Set<Kind> found = log.entries.stream()
+                    .filter(entry -> entry.transaction == transaction)
+                    .map(entry -> entry.kind)
+                    .collect(Collectors.toSet());
             if (found.contains(Kind.COMPLETED)) {
                 writer.finished(transaction);
             } else if (found.contains(Kind.PREPARED)) {
@@ -55,7 +57,8 @@ final class SimCoordinator {
     }
 
     private void decided(SimTransaction transaction, boolean resumed) {
-        if (gate.admit(new Ending<>(transaction.id(), Set.of(SimWriter.LINK.id()), transaction.commit, resumed, transaction))) {
+        if (gate.admit(new Ending<>(
+                transaction.id(), Set.of(SimWriter.LINK.id()), transaction.commit, resumed, transaction))) {
             send(transaction);
         }
     }
@@ -77,26 +80,36 @@ final class SimCoordinator {
 
     /** The real search, over this log's records. */
     boolean collect(long since, long until, Map<String, Set<Integer>> written) {
-        return CompletedCommits.collect(new CompletedCommits.Log() {
-            @Override
-            public long startOffset() {
-                return 0;
-            }
-
-            @Override
-            public boolean read(long from, long to, CompletedCommits reader) {
-                for (int offset = (int) from; offset < to; offset++) {
-                    SimLog.Entry entry = log.entries.get(offset);
-                    SimTransaction transaction = entry.transaction;
-                    if (transaction.commit && entry.kind == Kind.PREPARED) {
-                        reader.prepared(transaction.id(), transaction.partitions.stream()
-                                .collect(Collectors.groupingBy(partition -> partition.topic, Collectors.mapping(partition -> partition.id.index(), Collectors.toList()))));
-                    } else if (transaction.commit) {
-                        reader.completed(offset, transaction.id());
+        return CompletedCommits.collect(
+                new CompletedCommits.Log() {
+                    @Override
+                    public long startOffset() {
+                        return 0;
                     }
-                }
-                return !writer.clock.fault(0.005);
-            }
-        }, since, until, written);
+
+                    @Override
+                    public boolean read(long from, long to, CompletedCommits reader) {
+                        for (int offset = (int) from; offset < to; offset++) {
+                            SimLog.Entry entry = log.entries.get(offset);
+                            SimTransaction transaction = entry.transaction;
+                            if (transaction.commit && entry.kind == Kind.PREPARED) {
+                                reader.prepared(
+                                        transaction.id(),
+                                        transaction.partitions.stream()
+                                                .collect(Collectors.groupingBy(
+                                                        partition -> partition.topic,
+                                                        Collectors.mapping(
+                                                                partition -> partition.id.index(),
+                                                                Collectors.toList()))));
+                            } else if (transaction.commit) {
+                                reader.completed(offset, transaction.id());
+                            }
+                        }
+                        return !writer.clock.fault(0.005);
+                    }
+                },
+                since,
+                until,
+                written);
     }
 }

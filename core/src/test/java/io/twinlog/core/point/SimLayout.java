@@ -26,12 +26,18 @@ record SimLayout(List<SimLog> partitions, Map<PartitionId, Leader> leaders) impl
 
     @Override
     public List<PartitionId> logs(Shadow shadow) {
-        return all().stream().filter(partition -> Layout.isLog(partition, shadow)).toList();
+        return all().stream()
+                .filter(partition -> Layout.isLog(partition, shadow))
+                .toList();
     }
 
     @Override
     public @Nullable PartitionId find(String topic, int index) {
-        return partitions.stream().filter(log -> log.topic.equals(topic) && log.id.index() == index).map(log -> log.id).findAny().orElse(null);
+        return partitions.stream()
+                .filter(log -> log.topic.equals(topic) && log.id.index() == index)
+                .map(log -> log.id)
+                .findAny()
+                .orElse(null);
     }
 
     @Override

@@ -103,7 +103,9 @@ final class SimLog {
 
     void elect(boolean unclean) {
         deposed.put(epoch, markAt(highWatermark));
-        int end = unclean ? Math.max(0, replicated - clock.random.nextInt(30)) : clock.random.nextInt(replicated, entries.size() + 1);
+        int end = unclean
+                ? Math.max(0, replicated - clock.random.nextInt(30))
+                : clock.random.nextInt(replicated, entries.size() + 1);
         for (int offset = end; offset < replicated; offset++) {
             entries.get(offset).transaction.damaged = true;
         }
@@ -163,7 +165,8 @@ final class SimLog {
 
     boolean copyHas(Position position) {
         int offset = Math.toIntExact(position.offset());
-        return offset <= copy.size() && (position.leaderEpoch() < 0 || copy.get(offset - 1).epoch == position.leaderEpoch());
+        return offset <= copy.size()
+                && (position.leaderEpoch() < 0 || copy.get(offset - 1).epoch == position.leaderEpoch());
     }
 
     /** The transactions whose data the copy commits below an offset. A marker knows only its producer. */
@@ -173,7 +176,8 @@ final class SimLog {
         for (int offset = 0; offset < Math.min(end, copy.size()); offset++) {
             Entry entry = copy.get(offset);
             if (entry.kind == Kind.DATA && offset < dataBelow) {
-                open.computeIfAbsent(entry.transaction.producer, producer -> new ArrayList<>()).add(entry.transaction);
+                open.computeIfAbsent(entry.transaction.producer, producer -> new ArrayList<>())
+                        .add(entry.transaction);
             } else if (entry.kind == Kind.COMMIT || entry.kind == Kind.ABORT) {
                 List<SimTransaction> ended = open.remove(entry.transaction.producer);
                 if (ended != null && entry.kind == Kind.COMMIT) {

@@ -28,7 +28,18 @@ import org.jspecify.annotations.Nullable;
 final class SimStandby {
     private static final int ONE_WAY_MS = 30;
     private static final Link LINK = new Link(
-            new LinkSpec("main", SimWriter.LINK.id(), "east", List.of(), "", NameFilter.ALL, NameFilter.ALL, NameFilter.ALL, List.of(), 0, false),
+            new LinkSpec(
+                    "main",
+                    SimWriter.LINK.id(),
+                    "east",
+                    List.of(),
+                    "",
+                    NameFilter.ALL,
+                    NameFilter.ALL,
+                    NameFilter.ALL,
+                    List.of(),
+                    0,
+                    false),
             new LinkState(1, Phase.FOLLOWING, 1));
 
     final Map<String, String> attachments = new TreeMap<>();
@@ -61,14 +72,19 @@ final class SimStandby {
     }
 
     private static void apply(Map<String, String> attachments, StoredPoint point) {
-        point.update(attachments.keySet(), key -> Json.read(Objects.requireNonNull(attachments.get(key)), StoredPoint.Piece.class));
+        point.update(
+                attachments.keySet(),
+                key -> Json.read(Objects.requireNonNull(attachments.get(key)), StoredPoint.Piece.class));
     }
 
     private Object serve(Call<?> call) {
         if (call instanceof AwaitMarks await) {
             List<Target> targets = await.targets();
             return new Reached(IntStream.range(0, targets.size())
-                    .filter(i -> writer.log(targets.get(i).partition()).copyHas(targets.get(i).position())).boxed().toList());
+                    .filter(i -> writer.log(targets.get(i).partition())
+                            .copyHas(targets.get(i).position()))
+                    .boxed()
+                    .toList());
         }
         commits++;
         attachments.putAll(((Store.CommitLink) call).attachments());

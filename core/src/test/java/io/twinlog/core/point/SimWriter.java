@@ -7,6 +7,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.HoldCommits;
 import io.twinlog.core.point.PointCalls.Inputs;
@@ -17,6 +18,7 @@ import io.twinlog.core.point.PointCalls.ReleaseCommits;
 import io.twinlog.core.point.PointCalls.Released;
 import io.twinlog.core.point.PointCalls.SurveyCommits;
 import io.twinlog.core.point.PointCalls.TakePoint;
+import io.twinlog.core.point.SimLog.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,9 +33,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-
-import io.twinlog.core.point.MarkerGate.Ending;
-import io.twinlog.core.point.SimLog.Kind;
 
 /** The writer's cluster: producers, coordinators and leaders that answer the real {@link Round}. */
 final class SimWriter {
@@ -70,12 +69,17 @@ final class SimWriter {
         bystander = topic("bystander", new UUID(0, 3), 1).get(0);
         offsets = topic("offsets", Shadow.OFFSETS.pointId(), 1).get(0);
         transactionLogs = topic("transactions", Shadow.TRANSACTIONS.pointId(), 2);
-        IntStream.range(0, BROKERS).forEach(broker -> gates.add(new MarkerGate<>(clock::nanos, link -> MarkerGate.Passage.ALL)));
+        IntStream.range(0, BROKERS)
+                .forEach(broker -> gates.add(new MarkerGate<>(clock::nanos, link -> MarkerGate.Passage.ALL)));
         transactionLogs.forEach(log -> coordinators.put(log, new SimCoordinator(this, log, gates.get(log.leader))));
         driversLayout = currentLayout();
         clock.repeatWithin(600, () -> driversLayout = currentLayout());
         clock.repeatWithin(40, () -> gates.forEach(this::sendWaiting));
-        clock.repeatWithin(100, () -> List.of(input, bystander).forEach(log -> log.write(Kind.PLAIN, SimTransaction.NONE, () -> producing && log.leader >= 0, () -> {})));
+        clock.repeatWithin(
+                100,
+                () -> List.of(input, bystander)
+                        .forEach(log -> log.write(
+                                Kind.PLAIN, SimTransaction.NONE, () -> producing && log.leader >= 0, () -> {})));
         IntStream.range(0, PRODUCERS).forEach(producer -> clock.within(100, () -> begin(producer)));
     }
 
@@ -98,7 +102,9 @@ final class SimWriter {
     }
 
     List<SimTransaction> ending(SimLog log) {
-        return active.values().stream().filter(transaction -> transaction.written && transactionLog(transaction) == log).toList();
+        return active.values().stream()
+                .filter(transaction -> transaction.written && transactionLog(transaction) == log)
+                .toList();
     }
 
     void finished(SimTransaction transaction) {
@@ -111,36 +117,43 @@ final class SimWriter {
 
     CompletableFuture<PointDelta> take(TakePoint call) {
         SimLayout known = driversLayout;
-        return Round.take(new Round.Writer() {
-            @Override
-            public Network network() {
-                return new Network() {
+        return Round.take(
+                new Round.Writer() {
                     @Override
-                    public <R> CompletableFuture<R> call(Address to, Call<R> local, Duration timeout) {
-                        return clock.call(0, timeout, () -> serve(((Address.Broker) to).id(), local));
+                    public Network network() {
+                        return new Network() {
+                            @Override
+                            public <R> CompletableFuture<R> call(Address to, Call<R> local, Duration timeout) {
+                                return clock.call(0, timeout, () -> serve(((Address.Broker) to).id(), local));
+                            }
+                        };
                     }
-                };
-            }
 
-            @Override
-            public long nanos() {
-                return clock.nanos();
-            }
+                    @Override
+                    public long nanos() {
+                        return clock.nanos();
+                    }
 
-            @Override
-            public Layout layout() {
-                return known;
-            }
+                    @Override
+                    public Layout layout() {
+                        return known;
+                    }
 
-            @Override
-            public CompletableFuture<Layout> confirmedLayout() {
-                return clock.call(0, Duration.ofSeconds(2), () -> CompletableFuture.completedFuture(confirmed(known)));
-            }
-        }, LINK, clock.uuid(), call);
+                    @Override
+                    public CompletableFuture<Layout> confirmedLayout() {
+                        return clock.call(
+                                0, Duration.ofSeconds(2), () -> CompletableFuture.completedFuture(confirmed(known)));
+                    }
+                },
+                LINK,
+                clock.uuid(),
+                call);
     }
 
     private List<SimLog> topic(String name, UUID id, int partitions) {
-        List<SimLog> logs = IntStream.range(0, partitions).mapToObj(index -> new SimLog(clock, name, new PartitionId(id, index))).toList();
+        List<SimLog> logs = IntStream.range(0, partitions)
+                .mapToObj(index -> new SimLog(clock, name, new PartitionId(id, index)))
+                .toList();
         all.addAll(logs);
         return logs;
     }
@@ -157,9 +170,13 @@ final class SimWriter {
             partitions.add(offsets);
         }
         SimLog source = clock.any(outputs);
-        List<SimTransaction> reads = source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
-                .filter(entry -> entry.kind == Kind.COMMIT).map(entry -> entry.transaction).toList();
-        SimTransaction transaction = new SimTransaction(producer, clock.random.nextInt(7) > 0, partitions, reads, consumes ? input.highWatermark : 0);
+        List<SimTransaction> reads =
+                source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
+                        .filter(entry -> entry.kind == Kind.COMMIT)
+                        .map(entry -> entry.transaction)
+                        .toList();
+        SimTransaction transaction = new SimTransaction(
+                producer, clock.random.nextInt(7) > 0, partitions, reads, consumes ? input.highWatermark : 0);
         active.put(producer, transaction);
         Set<SimLog> unwritten = new HashSet<>(partitions);
         partitions.forEach(partition -> partition.write(Kind.DATA, transaction, () -> true, () -> {
@@ -186,8 +203,14 @@ final class SimWriter {
     }
 
     private SimLayout confirmed(SimLayout known) {
-        return SimLayout.of(all, log -> weakening == (transactionLogs.contains(log) ? Weakening.DEPOSED_COORDINATOR : Weakening.DEPOSED_LEADER)
-                ? Objects.requireNonNull(known.leader(log.id)) : new Layout.Leader(log.leader, log.epoch));
+        return SimLayout.of(
+                all,
+                log -> weakening
+                                == (transactionLogs.contains(log)
+                                        ? Weakening.DEPOSED_COORDINATOR
+                                        : Weakening.DEPOSED_LEADER)
+                        ? Objects.requireNonNull(known.leader(log.id))
+                        : new Layout.Leader(log.leader, log.epoch));
     }
 
     private CompletableFuture<?> serve(int broker, Call<?> call) {
@@ -206,16 +229,22 @@ final class SimWriter {
         if (call instanceof ReleaseCommits release) {
             boolean unbroken = gate.release(release.round());
             sendWaiting(gate);
-            return CompletableFuture.completedFuture(new Released(unbroken || weakening == Weakening.HOLD_UNCONFIRMED || weakening == Weakening.NO_HOLD));
+            return CompletableFuture.completedFuture(new Released(
+                    unbroken || weakening == Weakening.HOLD_UNCONFIRMED || weakening == Weakening.NO_HOLD));
         }
-        return CompletableFuture.completedFuture(call instanceof NoteMarks note ? marks(note.partitions()) : inputs(((ListInputs) call).logs()));
+        return CompletableFuture.completedFuture(
+                call instanceof NoteMarks note ? marks(note.partitions()) : inputs(((ListInputs) call).logs()));
     }
 
     private CompletableFuture<Commits> commitsOnceLanded(MarkerGate<SimTransaction> gate, List<Led> logs) {
-        if (logs.stream().anyMatch(led -> led.leaderEpoch() == log(led.partition()).epoch && !coordinator(log(led.partition())).isLoaded())) {
+        if (logs.stream()
+                .anyMatch(led -> led.leaderEpoch() == log(led.partition()).epoch
+                        && !coordinator(log(led.partition())).isLoaded())) {
             throw new NoAnswer("loading");
         }
-        CompletableFuture<Void> landing = weakening == Weakening.NO_DRAIN ? CompletableFuture.completedFuture(null) : gate.landing(LINK.id(), false);
+        CompletableFuture<Void> landing = weakening == Weakening.NO_DRAIN
+                ? CompletableFuture.completedFuture(null)
+                : gate.landing(LINK.id(), false);
         clock.schedule(LANDING_LIMIT, () -> landing.completeExceptionally(new NoAnswer("a commit is stuck")));
         return landing.thenApplyAsync(landed -> commits(logs), clock);
     }
@@ -250,12 +279,19 @@ final class SimWriter {
     }
 
     private Inputs inputs(List<Led> logs) {
-        int from = (int) Math.min(offsets.highWatermark, Objects.requireNonNull(logs.get(0).since()).offset());
+        int from = (int) Math.min(
+                offsets.highWatermark,
+                Objects.requireNonNull(logs.get(0).since()).offset());
         if (logs.get(0).leaderEpoch() != offsets.epoch) {
             throw new NoAnswer("not the leader");
         }
         OptionalInt read = offsets.entries.subList(from, offsets.highWatermark).stream()
-                .filter(entry -> entry.kind == Kind.DATA).mapToInt(entry -> entry.transaction.inputOffset).max();
-        return new Inputs(read.isEmpty() || weakening == Weakening.INPUTS_IGNORED ? Map.of() : Map.of(input.topic, Map.of(0, (long) read.getAsInt())));
+                .filter(entry -> entry.kind == Kind.DATA)
+                .mapToInt(entry -> entry.transaction.inputOffset)
+                .max();
+        return new Inputs(
+                read.isEmpty() || weakening == Weakening.INPUTS_IGNORED
+                        ? Map.of()
+                        : Map.of(input.topic, Map.of(0, (long) read.getAsInt())));
     }
 }

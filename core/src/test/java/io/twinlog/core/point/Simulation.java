@@ -1,5 +1,7 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.point.CommitTrail.Kept;
+import io.twinlog.core.point.SimLog.Kind;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,9 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
-import io.twinlog.core.point.CommitTrail.Kept;
-import io.twinlog.core.point.SimLog.Kind;
 
 /** Two simulated clusters around the real recovery point. A failover is tried on paper again and again. */
 final class Simulation {
@@ -81,7 +80,8 @@ final class Simulation {
 
     private Optional<String> notConverged() {
         Set<SimTransaction> survivors = survivors();
-        boolean converged = !writer.committed.isEmpty() && writer.committed.stream().allMatch(each -> each.damaged || survivors.contains(each));
+        boolean converged = !writer.committed.isEmpty()
+                && writer.committed.stream().allMatch(each -> each.damaged || survivors.contains(each));
         return converged ? Optional.empty() : Optional.of("the point never caught up");
     }
 
@@ -91,16 +91,28 @@ final class Simulation {
             log.truncateCopy(Math.max(0, log.copy.size() - 30));
         }
         Map<SimLog, Set<SimTransaction>> kept = failOver();
-        Set<SimTransaction> survivors = kept.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+        Set<SimTransaction> survivors =
+                kept.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         Set<SimTransaction> completed = completedBelowPoint();
-        List<SimTransaction> sound = survivors.stream().filter(each -> !each.damaged).toList();
+        List<SimTransaction> sound =
+                survivors.stream().filter(each -> !each.damaged).toList();
         for (SimLog log : kept.keySet()) {
-            seenByReaders.addAll(log.committedBelow(Long.MAX_VALUE, weakening == Weakening.READERS_NOT_HELD ? Long.MAX_VALUE : kept(log).stableOffset()));
+            seenByReaders.addAll(log.committedBelow(
+                    Long.MAX_VALUE,
+                    weakening == Weakening.READERS_NOT_HELD
+                            ? Long.MAX_VALUE
+                            : kept(log).stableOffset()));
         }
-        if (sound.stream().anyMatch(each -> !each.commit || !each.partitions.stream().allMatch(log -> kept.getOrDefault(log, Set.of()).contains(each)))) {
+        if (sound.stream()
+                .anyMatch(each -> !each.commit
+                        || !each.partitions.stream()
+                                .allMatch(
+                                        log -> kept.getOrDefault(log, Set.of()).contains(each)))) {
             return Optional.of("torn");
         }
-        if (sound.stream().flatMap(each -> each.reads.stream()).anyMatch(read -> !read.damaged && !survivors.contains(read))) {
+        if (sound.stream()
+                .flatMap(each -> each.reads.stream())
+                .anyMatch(read -> !read.damaged && !survivors.contains(read))) {
             return Optional.of("kept a transaction that read a lost one");
         }
         if (sound.stream().anyMatch(each -> each.inputOffset > writer.input.copy.size())) {
@@ -133,7 +145,8 @@ final class Simulation {
     private int uncoveredFrom(SimLog log) {
         Mark mark = Objects.requireNonNullElse(standby.durable.mark(log.id), Mark.START);
         int offset = 0;
-        while (offset < log.copy.size() && mark.covers(offset, weakening == Weakening.COVER_BY_OFFSET ? -1 : log.copy.get(offset).epoch)) {
+        while (offset < log.copy.size()
+                && mark.covers(offset, weakening == Weakening.COVER_BY_OFFSET ? -1 : log.copy.get(offset).epoch)) {
             offset++;
         }
         return offset;
