@@ -19,6 +19,7 @@ public final class Recorder implements Consumer<Event>, AutoCloseable {
     static final int PARTITION_BUCKETS = 256;
     static final int GENERAL_BUCKET = PARTITION_BUCKETS;
     static final int FORMAT = 0x54574C01;
+static final int END = '.';
 
     private final List<DataOutputStream> buckets = new ArrayList<>();
     private volatile Optional<IOException> failure = Optional.empty();
@@ -54,7 +55,8 @@ public final class Recorder implements Consumer<Event>, AutoCloseable {
     public void close() throws IOException {
         for (DataOutputStream out : buckets) {
             synchronized (out) {
-                out.close();
+                out.writeByte(END);
+out.close();
             }
         }
         if (failure.isPresent()) {

@@ -68,10 +68,10 @@ public final class RecordingFiles implements Recording {
                 if (in.readInt() != Recorder.FORMAT) {
                     throw new IOException("unknown format");
                 }
-                for (int kind = in.read(); kind >= 0; kind = in.read()) {
+                for (int kind = in.readByte(); kind != Recorder.END; kind = in.readByte()) {
                     events.add(EventCodec.read(kind, in));
                 }
-            } catch (IOException e) {
+            } catch (IOException | IllegalArgumentException e) {
                 throw new Refusal("The recording " + file + " is damaged or unfinished (" + e
                         + "); let the load end and copy its whole directory.");
             }
