@@ -43,14 +43,14 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         List<Path> logs = new ArrayList<>();
         Sandbox sandbox = Sandbox.up(dir.resolve("sandbox"), options());
         Thread cleanup = new Thread(keep ? sandbox::down : sandbox::delete, "drill-cleanup");
-Runtime.getRuntime().addShutdownHook(cleanup);
-try (sandbox) {
+        Runtime.getRuntime().addShutdownHook(cleanup);
+        try (sandbox) {
             exercise(layout, workspace, sandbox);
             Stream.of(sandbox.east(), sandbox.west())
                     .forEach(cluster -> cluster.nodes().forEach(node -> logs.add(node.output())));
-} finally {
-Runtime.getRuntime().removeShutdownHook(cleanup);
-}
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(cleanup);
+        }
         narrator.accept("Checking what clients sent and got back against the promises.");
         Timeline timeline = workspace.timeline();
         Verdict verdict = Checker.check(layout, timeline, new RecordingFiles(workspace.records()), logs);

@@ -19,7 +19,7 @@ public final class Recorder implements Consumer<Event>, AutoCloseable {
     static final int PARTITION_BUCKETS = 256;
     static final int GENERAL_BUCKET = PARTITION_BUCKETS;
     static final int FORMAT = 0x54574C01;
-static final int END = '.';
+    static final int END = '.';
 
     private final List<DataOutputStream> buckets = new ArrayList<>();
     private volatile Optional<IOException> failure = Optional.empty();
@@ -56,7 +56,7 @@ static final int END = '.';
         for (DataOutputStream out : buckets) {
             synchronized (out) {
                 out.writeByte(END);
-out.close();
+                out.close();
             }
         }
         if (failure.isPresent()) {

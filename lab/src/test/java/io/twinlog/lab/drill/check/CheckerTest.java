@@ -13,8 +13,8 @@ import static io.twinlog.lab.drill.check.Story.read;
 import static io.twinlog.lab.drill.check.Story.us;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
@@ -31,220 +31,229 @@ import org.junit.jupiter.api.Test;
 
 /** Each test plants one wrong in an honest story and requires that the checker names it. */
 class CheckerTest {
-  private final Story story = new Story();
+    private final Story story = new Story();
 
-  @Test
-  void passesAnHonestFailoverAndTimesIt() throws IOException {
-    Verdict verdict = story.check();
+    @Test
+    void passesAnHonestFailoverAndTimesIt() throws IOException {
+        Verdict verdict = story.check();
 
-    assertThat(verdict.violations()).isEmpty();
-    assertThat(verdict.figures()).containsEntry("failover_s", 6.51).containsEntry("rejoin_s", 5.0);
-    assertThat(verdict.flips().get(0).recordsLost()).isEqualTo(6);
-  }
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.figures()).containsEntry("failover_s", 6.51).containsEntry("rejoin_s", 5.0);
+        assertThat(verdict.flips().get(0).recordsLost()).isEqualTo(6);
+    }
 
-  @Test
-  void p1CatchesARecordLostBelowTheCut() throws IOException {
-    story.forgetReads(PLAIN, 1, reader -> true);
-    assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, Client.describe(story.stored(PLAIN, 1).id()));
-  }
+    @Test
+    void p1CatchesARecordLostBelowTheCut() throws IOException {
+        story.forgetReads(PLAIN, 1, reader -> true);
+        assertBroken(
+                Rule.ACKNOWLEDGED_RECORD_KEPT,
+                Client.describe(story.stored(PLAIN, 1).id()));
+    }
 
-  @Test
-  void p1CatchesALossAtASwitchover() throws IOException {
-    story.step = Step.SWITCHOVER;
-    assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, Client.describe(story.lost(PLAIN).id()));
-  }
+    @Test
+    void p1CatchesALossAtASwitchover() throws IOException {
+        story.step = Step.SWITCHOVER;
+        assertBroken(
+                Rule.ACKNOWLEDGED_RECORD_KEPT, Client.describe(story.lost(PLAIN).id()));
+    }
 
-  @Test
-  void p1CatchesAStandbyThatDiffers() throws IOException {
-    story.forgetReads(PLAIN, 2, Role.SCANNER.at(Site.EAST)::equals);
-    assertBroken(Rule.COPIES_EQUAL, "at offset 2");
-  }
+    @Test
+    void p1CatchesAStandbyThatDiffers() throws IOException {
+        story.forgetReads(PLAIN, 2, Role.SCANNER.at(Site.EAST)::equals);
+        assertBroken(Rule.COPIES_EQUAL, "at offset 2");
+    }
 
-  @Test
-  void p1CatchesAStandbyReaderThatSawPastTheCut() throws IOException {
-    story.events.add(read(Role.WATCHER.at(Site.WEST), story.lost(PLAIN), 39.5));
-    assertBroken(Rule.READ_RECORD_KEPT, "watcher-west");
-  }
+    @Test
+    void p1CatchesAStandbyReaderThatSawPastTheCut() throws IOException {
+        story.events.add(read(Role.WATCHER.at(Site.WEST), story.lost(PLAIN), 39.5));
+        assertBroken(Rule.READ_RECORD_KEPT, "watcher-west");
+    }
 
-  @Test
-  void p1CatchesAWronglyReportedCut() throws IOException {
-    story.cuts.put(PLAIN, CUT + 1);
-    assertBroken(Rule.CUT_REPORTED_EXACTLY, "the cut at 4");
-  }
+    @Test
+    void p1CatchesAWronglyReportedCut() throws IOException {
+        story.cuts.put(PLAIN, CUT + 1);
+        assertBroken(Rule.CUT_REPORTED_EXACTLY, "the cut at 4");
+    }
 
-  @Test
-  void p1CatchesChangedBytes() throws IOException {
-    story.events.add(new Read(PLAIN, Role.SCANNER.at(Site.WEST), 5, 100, 0, 0, 0, us(90)));
-    assertBroken(Rule.ONLY_SENT_RECORDS_STORED, "stranger");
-  }
+    @Test
+    void p1CatchesChangedBytes() throws IOException {
+        story.events.add(new Read(PLAIN, Role.SCANNER.at(Site.WEST), 5, 100, 0, 0, 0, us(90)));
+        assertBroken(Rule.ONLY_SENT_RECORDS_STORED, "stranger");
+    }
 
-  @Test
-  void p2CatchesAnOldWriterThatStillAcknowledges() throws IOException {
-    story.send(DIRECT, Role.DIRECT_PRODUCER.at(Site.EAST), 0, 4, 55);
-    assertBroken(Rule.ONE_WRITER, "accepted by east");
-  }
+    @Test
+    void p2CatchesAnOldWriterThatStillAcknowledges() throws IOException {
+        story.send(DIRECT, Role.DIRECT_PRODUCER.at(Site.EAST), 0, 4, 55);
+        assertBroken(Rule.ONE_WRITER, "accepted by east");
+    }
 
-  @Test
-  void p2CatchesAnOverlapWithinTheFlip() throws IOException {
-    story.send(DIRECT, Role.DIRECT_PRODUCER.at(Site.WEST), 0, 9, 43);
-    story.send(DIRECT, Role.DIRECT_PRODUCER.at(Site.EAST), 0, 4, 43.1);
-    assertBroken(Rule.ONE_WRITER, "accepted by east");
-  }
+    @Test
+    void p2CatchesAnOverlapWithinTheFlip() throws IOException {
+        story.send(DIRECT, Role.DIRECT_PRODUCER.at(Site.WEST), 0, 9, 43);
+        story.send(DIRECT, Role.DIRECT_PRODUCER.at(Site.EAST), 0, 4, 43.1);
+        assertBroken(Rule.ONE_WRITER, "accepted by east");
+    }
 
-  @Test
-  void p3CatchesASkippedRecord() throws IOException {
-    story.forgetReads(PLAIN, CUT, GROUP::equals);
-    assertBroken(Rule.NO_RECORD_SKIPPED, "from offset 3");
-  }
+    @Test
+    void p3CatchesASkippedRecord() throws IOException {
+        story.forgetReads(PLAIN, CUT, GROUP::equals);
+        assertBroken(Rule.NO_RECORD_SKIPPED, "from offset 3");
+    }
 
-  @Test
-  void p3CatchesAGroupThatGoesBackBelowItsCommit() throws IOException {
-    story.events.add(read(GROUP, story.stored(PLAIN, 1), 50));
-    assertBroken(Rule.NO_REREAD_BELOW_COMMIT, "commit of 2");
-  }
+    @Test
+    void p3CatchesAGroupThatGoesBackBelowItsCommit() throws IOException {
+        story.events.add(read(GROUP, story.stored(PLAIN, 1), 50));
+        assertBroken(Rule.NO_REREAD_BELOW_COMMIT, "commit of 2");
+    }
 
-  @Test
-  void p3AllowsGoingBackOverACommitThatHadNoTimeToCross() throws IOException {
-    story.events.add(new Committed(PLAIN, GROUP, 3, us(39), us(39)));
-    story.events.add(read(GROUP, story.stored(PLAIN, 2), 50));
-    assertThat(story.check().violations()).isEmpty();
-  }
+    @Test
+    void p3AllowsGoingBackOverACommitThatHadNoTimeToCross() throws IOException {
+        story.events.add(new Committed(PLAIN, GROUP, 3, us(39), us(39)));
+        story.events.add(read(GROUP, story.stored(PLAIN, 2), 50));
+        assertThat(story.check().violations()).isEmpty();
+    }
 
-  @Test
-  void p4CatchesADuplicate() throws IOException {
-    Sent original = story.stored(PLAIN, 2);
-    story.store(new Sent(PLAIN, original.id(), 0, 1, true, 5, us(50), us(50)));
-    assertBroken(Rule.NO_DUPLICATE, "offsets 2 and 5");
-  }
+    @Test
+    void p4CatchesADuplicate() throws IOException {
+        Sent original = story.stored(PLAIN, 2);
+        story.store(new Sent(PLAIN, original.id(), 0, 1, true, 5, us(50), us(50)));
+        assertBroken(Rule.NO_DUPLICATE, "offsets 2 and 5");
+    }
 
-  @Test
-  void p4CatchesANewRecordTakenForADuplicate() throws IOException {
-    story.send(PLAIN, PRODUCER, 0, 1, 50);
-    assertBroken(Rule.NO_FALSE_DUPLICATE, "acknowledged at offset 1");
-  }
+    @Test
+    void p4CatchesANewRecordTakenForADuplicate() throws IOException {
+        story.send(PLAIN, PRODUCER, 0, 1, 50);
+        assertBroken(Rule.NO_FALSE_DUPLICATE, "acknowledged at offset 1");
+    }
 
-  @Test
-  void p4CatchesReordering() throws IOException {
-    Sent first = story.send(PLAIN, PRODUCER, 0, 6, 50);
-    story.store(story.send(PLAIN, PRODUCER, 0, 5, 50));
-    story.store(first);
-    assertBroken(Rule.PRODUCER_ORDER_KEPT, Client.describe(first.id()));
-  }
+    @Test
+    void p4CatchesReordering() throws IOException {
+        Sent first = story.send(PLAIN, PRODUCER, 0, 6, 50);
+        story.store(story.send(PLAIN, PRODUCER, 0, 5, 50));
+        story.store(first);
+        assertBroken(Rule.PRODUCER_ORDER_KEPT, Client.describe(first.id()));
+    }
 
-  @Test
-  void treatsATimeoutAsUnknown() throws IOException {
-    Sent stored = new Sent(PLAIN, PRODUCER.id(1_000), 0, 1, false, -1, us(50), us(80));
-    story.events.add(stored);
-    story.store(new Sent(PLAIN, stored.id(), 0, 1, true, 5, us(50), us(50)));
-    story.events.add(new Sent(PLAIN, PRODUCER.id(1_001), 0, 1, false, -1, us(50), us(80)));
-    story.events.add(new Ended(Story.TRANSACTOR.id(9), 2, Outcome.UNKNOWN, us(50), us(51), us(80)));
-    assertThat(story.check().violations()).isEmpty();
-  }
+    @Test
+    void treatsATimeoutAsUnknown() throws IOException {
+        Sent stored = new Sent(PLAIN, PRODUCER.id(1_000), 0, 1, false, -1, us(50), us(80));
+        story.events.add(stored);
+        story.store(new Sent(PLAIN, stored.id(), 0, 1, true, 5, us(50), us(50)));
+        story.events.add(new Sent(PLAIN, PRODUCER.id(1_001), 0, 1, false, -1, us(50), us(80)));
+        story.events.add(new Ended(Story.TRANSACTOR.id(9), 2, Outcome.UNKNOWN, us(50), us(51), us(80)));
+        assertThat(story.check().violations()).isEmpty();
+    }
 
-  @Test
-  void p5CatchesADebitWithoutItsCredit() throws IOException {
-    story.forgetReads(CREDITS, 1, reader -> reader.role() != Role.SCANNER);
-    assertBroken(Rule.TRANSACTION_WHOLE, "visible at [drill-ledger-3-0@1] and aborted at [drill-ledger-4-0@1]");
-  }
+    @Test
+    void p5CatchesADebitWithoutItsCredit() throws IOException {
+        story.forgetReads(CREDITS, 1, reader -> reader.role() != Role.SCANNER);
+        assertBroken(Rule.TRANSACTION_WHOLE, "visible at [drill-ledger-3-0@1] and aborted at [drill-ledger-4-0@1]");
+    }
 
-  @Test
-  void p5CatchesACommitThatWasRefusedAndHappened() throws IOException {
-    story.events.replaceAll(event -> event instanceof Ended end && end.transaction() == Story.KEPT ? new Ended(Story.KEPT, 2, Outcome.REFUSED, us(20), us(21), us(21)) : event);
-    assertBroken(Rule.TRANSACTION_OUTCOME_KEPT, "transactor-0#1");
-  }
+    @Test
+    void p5CatchesACommitThatWasRefusedAndHappened() throws IOException {
+        story.events.replaceAll(event -> event instanceof Ended end && end.transaction() == Story.KEPT
+                ? new Ended(Story.KEPT, 2, Outcome.REFUSED, us(20), us(21), us(21))
+                : event);
+        assertBroken(Rule.TRANSACTION_OUTCOME_KEPT, "transactor-0#1");
+    }
 
-  @Test
-  void p5CatchesAStandbyReaderThatSawAnAbortedTransaction() throws IOException {
-    story.events.add(read(Role.COMMITTED_WATCHER.at(Site.WEST), story.stored(DEBITS, 2), 39));
-    assertBroken(Rule.ABORTED_RECORD_NEVER_READ, "committed-watcher-west");
-  }
+    @Test
+    void p5CatchesAStandbyReaderThatSawAnAbortedTransaction() throws IOException {
+        story.events.add(read(Role.COMMITTED_WATCHER.at(Site.WEST), story.stored(DEBITS, 2), 39));
+        assertBroken(Rule.ABORTED_RECORD_NEVER_READ, "committed-watcher-west");
+    }
 
-  @Test
-  void p5CatchesAHangingTransaction() throws IOException {
-    story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(Site.WEST), 2, 5));
-    assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 2");
-  }
+    @Test
+    void p5CatchesAHangingTransaction() throws IOException {
+        story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(Site.WEST), 2, 5));
+        assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 2");
+    }
 
-  @Test
-  void p5CatchesAnAbortThatWasNotReported() throws IOException {
-    story.aborted.remove(CREDITS);
-    assertBroken(Rule.ABORT_REPORTED, "does not list it");
-  }
+    @Test
+    void p5CatchesAnAbortThatWasNotReported() throws IOException {
+        story.aborted.remove(CREDITS);
+        assertBroken(Rule.ABORT_REPORTED, "does not list it");
+    }
 
-  @Test
-  void p5CatchesAReportedAbortThatDidNotHappen() throws IOException {
-    story.aborted.put(CREDITS, Set.of(1L, 2L));
-    assertBroken(Rule.ABORT_REPORTED, "from offset 1 as aborted");
-  }
+    @Test
+    void p5CatchesAReportedAbortThatDidNotHappen() throws IOException {
+        story.aborted.put(CREDITS, Set.of(1L, 2L));
+        assertBroken(Rule.ABORT_REPORTED, "from offset 1 as aborted");
+    }
 
-  @Test
-  void p5CatchesAnInputProcessedTwice() throws IOException {
-    story.store(story.send(OUTPUT, PRODUCER, 0, 10, 55), story.stored(INPUT, 2).id());
-    assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "has 2 results");
-  }
+    @Test
+    void p5CatchesAnInputProcessedTwice() throws IOException {
+        story.store(
+                story.send(OUTPUT, PRODUCER, 0, 10, 55), story.stored(INPUT, 2).id());
+        assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "has 2 results");
+    }
 
-  @Test
-  void p5CatchesAResultWhoseInputWasLost() throws IOException {
-    story.store(story.send(OUTPUT, PRODUCER, 0, 10, 55), story.lost(INPUT).id());
-    assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "but its input");
-  }
+    @Test
+    void p5CatchesAResultWhoseInputWasLost() throws IOException {
+        story.store(story.send(OUTPUT, PRODUCER, 0, 10, 55), story.lost(INPUT).id());
+        assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "but its input");
+    }
 
-  @Test
-  void p6CatchesASuffixThatWasNotReported() throws IOException {
-    story.suffixes.remove(PLAIN);
-    assertBroken(Rule.SUFFIX_REPORTED, Client.describe(story.lost(PLAIN).id()));
-  }
+    @Test
+    void p6CatchesASuffixThatWasNotReported() throws IOException {
+        story.suffixes.remove(PLAIN);
+        assertBroken(Rule.SUFFIX_REPORTED, Client.describe(story.lost(PLAIN).id()));
+    }
 
-  @Test
-  void p6CatchesALostRecordThatIsNotInQuarantine() throws IOException {
-    story.forgetReads(PLAIN, CUT, reader -> reader.role() == Role.QUARANTINE);
-    assertBroken(Rule.SUFFIX_QUARANTINED, "not in the export of east");
-  }
+    @Test
+    void p6CatchesALostRecordThatIsNotInQuarantine() throws IOException {
+        story.forgetReads(PLAIN, CUT, reader -> reader.role() == Role.QUARANTINE);
+        assertBroken(Rule.SUFFIX_QUARANTINED, "not in the export of east");
+    }
 
-  @Test
-  void p6CatchesASuffixThatReappears() throws IOException {
-    story.store(new Sent(PLAIN, story.lost(PLAIN).id(), 0, 1, true, 5, us(70), us(70)));
-    assertBroken(Rule.SUFFIX_STAYS_GONE, "at offset 5 instead");
-  }
+    @Test
+    void p6CatchesASuffixThatReappears() throws IOException {
+        story.store(new Sent(PLAIN, story.lost(PLAIN).id(), 0, 1, true, 5, us(70), us(70)));
+        assertBroken(Rule.SUFFIX_STAYS_GONE, "at offset 5 instead");
+    }
 
-  @Test
-  void p6CatchesASuffixThatIsServedAfterTheRejoin() throws IOException {
-    story.events.add(read(Role.WATCHER.at(Site.EAST), story.lost(PLAIN), 90));
-    assertBroken(Rule.SUFFIX_STAYS_GONE, "watcher-east");
-  }
+    @Test
+    void p6CatchesASuffixThatIsServedAfterTheRejoin() throws IOException {
+        story.events.add(read(Role.WATCHER.at(Site.EAST), story.lost(PLAIN), 90));
+        assertBroken(Rule.SUFFIX_STAYS_GONE, "watcher-east");
+    }
 
-  @Test
-  void anUncleanElectionExcusesOnlyWhatWasWrittenDuringIt() throws IOException {
-    story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
-    story.send(PLAIN, PRODUCER, 0, 5, 82);
-    assertThat(story.check().violations()).isEmpty();
+    @Test
+    void anUncleanElectionExcusesOnlyWhatWasWrittenDuringIt() throws IOException {
+        story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
+        story.send(PLAIN, PRODUCER, 0, 5, 82);
+        assertThat(story.check().violations()).isEmpty();
 
-    story.send(PLAIN, PRODUCER, 0, 5, 79);
-    assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "is gone");
-  }
+        story.send(PLAIN, PRODUCER, 0, 5, 79);
+        assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "is gone");
+    }
 
-  @Test
-  void catchesAFatalClientError() throws IOException {
-    story.events.add(new Failed(PRODUCER, "fenced", us(46)));
-    assertBroken(Rule.NO_FATAL_ERROR, "producer-0");
-  }
+    @Test
+    void catchesAFatalClientError() throws IOException {
+        story.events.add(new Failed(PRODUCER, "fenced", us(46)));
+        assertBroken(Rule.NO_FATAL_ERROR, "producer-0");
+    }
 
-  @Test
-  void catchesAGroupThatNeverResumes() throws IOException {
-    story.events.removeIf(event -> event instanceof Read read && read.reader().equals(GROUP) && read.atUs() > us(40));
-    assertBroken(Rule.CLIENTS_RESUME, "group-2 read nothing new");
-  }
+    @Test
+    void catchesAGroupThatNeverResumes() throws IOException {
+        story.events.removeIf(
+                event -> event instanceof Read read && read.reader().equals(GROUP) && read.atUs() > us(40));
+        assertBroken(Rule.CLIENTS_RESUME, "group-2 read nothing new");
+    }
 
-  @Test
-  void catchesALoadThatWasNotCarried() throws IOException {
-    story.events.replaceAll(event -> event instanceof Sent s ? new Sent(s.partition(), s.id(), s.transaction(), 1, true, s.offset(), s.sentUs(), s.doneUs()) : event);
-    assertBroken(Rule.RATE_DELIVERED, "of 5.00 MB/s");
-  }
+    @Test
+    void catchesALoadThatWasNotCarried() throws IOException {
+        story.events.replaceAll(event -> event instanceof Sent s
+                ? new Sent(s.partition(), s.id(), s.transaction(), 1, true, s.offset(), s.sentUs(), s.doneUs())
+                : event);
+        assertBroken(Rule.RATE_DELIVERED, "of 5.00 MB/s");
+    }
 
-  private void assertBroken(Rule rule, String naming) throws IOException {
-    assertThat(story.check().violations())
-        .filteredOn(violation -> violation.rule().equals(rule.toString()))
-        .flatExtracting(Violation::examples)
-        .anySatisfy(example -> assertThat(example).contains(naming));
-  }
+    private void assertBroken(Rule rule, String naming) throws IOException {
+        assertThat(story.check().violations())
+                .filteredOn(violation -> violation.rule().equals(rule.toString()))
+                .flatExtracting(Violation::examples)
+                .anySatisfy(example -> assertThat(example).contains(naming));
+    }
 }

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeLogsTest {
-  @Test
-  void reportsEachKindOfUnexplainedErrorOnce(@TempDir Path dir) throws IOException {
-    Path log = Files.writeString(dir.resolve("node.log"), """
+    @Test
+    void reportsEachKindOfUnexplainedErrorOnce(@TempDir Path dir) throws IOException {
+        Path log = Files.writeString(dir.resolve("node.log"), """
         [2027-01-05 00:01:57,287] INFO Started with no sign, anywhere, of an ERROR
         [2027-01-05 00:01:58,000] ERROR Mirroring failed for topic-1
         java.lang.IllegalStateException: no leader
@@ -20,9 +20,9 @@ class NodeLogsTest {
         Exception in thread "lease" java.lang.NullPointerException
         """);
 
-    assertThat(NodeLogs.unexplainedErrors(log))
-        .satisfiesExactly(
-            error -> assertThat(error).contains("topic-1 java.lang.IllegalStateException: no leader"),
-            error -> assertThat(error).contains("NullPointerException"));
-  }
+        assertThat(NodeLogs.unexplainedErrors(log))
+                .satisfiesExactly(
+                        error -> assertThat(error).contains("topic-1 java.lang.IllegalStateException: no leader"),
+                        error -> assertThat(error).contains("NullPointerException"));
+    }
 }

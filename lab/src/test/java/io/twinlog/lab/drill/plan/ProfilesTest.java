@@ -10,26 +10,29 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProfilesTest {
-  @Test
-  void builtInProfilesLoadAndKestrelHasItsSize() {
-    assertThat(Profiles.NAMES).allSatisfy(name -> assertThat(Profiles.load(name).steps()).isNotEmpty());
-    assertThat(Profiles.load(" Kestrel"))
-        .extracting(Profile::brokers, Profile::partitions, Profile::producers, Profile::groups, Profile::rateMbS)
-        .containsExactly(48, 12_000, 20_000, 3_000, 2_000);
-  }
+    @Test
+    void builtInProfilesLoadAndKestrelHasItsSize() {
+        assertThat(Profiles.NAMES)
+                .allSatisfy(name -> assertThat(Profiles.load(name).steps()).isNotEmpty());
+        assertThat(Profiles.load(" Kestrel"))
+                .extracting(
+                        Profile::brokers, Profile::partitions, Profile::producers, Profile::groups, Profile::rateMbS)
+                .containsExactly(48, 12_000, 20_000, 3_000, 2_000);
+    }
 
-  @Test
-  void readsAFileAsPeopleSaveIt() {
-    Profile profile = Profiles.parse("\uFEFF# mine\r\n  Base = CHAOS \r\n\r\nRate-MB-s=7 # low\r\nSTEPS : Failover_Silent,rejoin\r\nKafka.num.io.threads = 8\r\n");
+    @Test
+    void readsAFileAsPeopleSaveIt() {
+        Profile profile = Profiles.parse(
+                "\uFEFF# mine\r\n  Base = CHAOS \r\n\r\nRate-MB-s=7 # low\r\nSTEPS : Failover_Silent,rejoin\r\nKafka.num.io.threads = 8\r\n");
 
-    assertThat(profile.brokers()).isEqualTo(5);
-    assertThat(profile.rateMbS()).isEqualTo(7);
-    assertThat(profile.steps()).containsExactly(Step.FAILOVER_SILENT, Step.REJOIN);
-    assertThat(profile.kafkaSettings()).isEqualTo(Map.of("num.io.threads", "8"));
-  }
+        assertThat(profile.brokers()).isEqualTo(5);
+        assertThat(profile.rateMbS()).isEqualTo(7);
+        assertThat(profile.steps()).containsExactly(Step.FAILOVER_SILENT, Step.REJOIN);
+        assertThat(profile.kafkaSettings()).isEqualTo(Map.of("num.io.threads", "8"));
+    }
 
-  @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
       partitons = 60 | no key 'partitons'; did you mean 'partitions'?
       steps = swichover | did you mean 'switchover'?
       base = kaos | did you mean 'chaos'?
@@ -39,7 +42,9 @@ class ProfilesTest {
       steps = failover, switchover | needs a rejoin
       steps = rejoin | each rejoin a failover
       """)
-  void namesAMistake(String line, String message) {
-    assertThatThrownBy(() -> Profiles.parse(line)).isInstanceOf(Refusal.class).hasMessageContaining(message);
-  }
+    void namesAMistake(String line, String message) {
+        assertThatThrownBy(() -> Profiles.parse(line))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining(message);
+    }
 }
