@@ -27,6 +27,7 @@ final class Following {
     private final int generation;
     private boolean dismissed;
     private @Nullable Basis replacedOn;
+    private volatile @Nullable LinkSpec replacedFor;
     private Set<String> skipped = Set.of();
     private long wroteNanos;
     private volatile List<String> conflicts = List.of();
@@ -55,6 +56,11 @@ final class Following {
                 currentNanos = System.nanoTime();
             }
         }
+    }
+
+    /** Whether all groups have been replaced by those of this generation's writer, under the link's present patterns. */
+    boolean hasReplaced(Link link) {
+        return link.generation() == generation && link.spec().equals(replacedFor);
     }
 
     int generation() {
@@ -98,6 +104,7 @@ final class Following {
         replacedOn = null;
         Outcome outcome = coordinator.run((shard, records) -> write(shard, groups, startOver, records));
         replacedOn = basis;
+        replacedFor = link.spec();
         wroteNanos = System.nanoTime();
         skipped = outcome.skipped();
         conflicts = outcome.live().stream().filter(ledger::has).sorted().toList();

@@ -133,9 +133,9 @@ public final class Groups implements Component {
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STEP_WAIT_MILLIS);
         while (true) {
             Map<Integer, Keeper> led = keepersOf(link);
-            boolean some = led.values().stream().anyMatch(keeper -> !keeper.follows(link.generation()));
+            boolean some = led.values().stream().anyMatch(keeper -> !keeper.follows(link));
             if (!some || System.nanoTime() - deadline > 0) {
-                led.values().removeIf(keeper -> !keeper.follows(link.generation()));
+                led.values().removeIf(keeper -> !keeper.follows(link));
                 return new Coordinated(new TreeSet<>(led.keySet()), total(), List.of());
             }
             Thread.sleep(RECONCILE_POLL_MILLIS);

@@ -73,10 +73,9 @@ final class Keeper {
         return Objects.requireNonNull(current).answer();
     }
 
-    /** Whether the groups have been replaced by those of the writer of this generation. */
-    boolean follows(int generation) {
+    boolean follows(Link link) {
         Following now = following;
-        return now != null && now.generation() == generation && now.currentNanos() != null;
+        return now != null && now.hasReplaced(link);
     }
 
     @Nullable

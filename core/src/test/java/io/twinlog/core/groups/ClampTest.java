@@ -1,0 +1,92 @@
+package io.twinlog.core.groups;
+
+import static io.twinlog.core.groups.GroupLedgerTest.commit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClampTest {
+    private static final UUID TOPIC = new UUID(1, 1);
+    private static final PartitionId CUT = new PartitionId(TOPIC, 0);
+    private static final PartitionId PENDING = new PartitionId(TOPIC, 1);
+    private static final PartitionId NEVER_ARRIVED = new PartitionId(TOPIC, 2);
+    private static final int EPOCH = EpochBands.firstEpoch(3);
+    private static final Position END = new Position(900, EPOCH);
+    private static final Cuts CUTS = new Cuts(5, true, new Positions(Map.of(CUT, END)), Set.of(PENDING));
+
+    private static WriterGroup.Cut<String> cut(String topic, PartitionId partition, long offset) {
+        var group = new WriterGroup<String>(
+                Map.of(new Slot(topic, partition.index()), commit(offset, EPOCH + 4)), false, List.of());
+        return group.cut(
+                CUTS, slot -> slot.topic().equals("linked"), (slot, id) -> new PartitionId(TOPIC, slot.partition()));
+    }
+
+    @Test
+    void anOffsetPastTheCutIsLoweredAndTakesTheEpochThatTheLogHasThere() {
+        WriterGroup.Cut<String> cut = cut("linked", CUT, 901);
+
+        assertThat(cut.kept().offsets().values()).containsExactly(commit(900, EPOCH));
+        assertThat(cut.readLostRecords()).isTrue();
+    }
+
+    @Test
+    void anOffsetAtTheCutOrOnAPendingPartitionIsKept() {
+        for (WriterGroup.Cut<String> cut : List.of(cut("linked", CUT, 900), cut("linked", PENDING, 900))) {
+            assertThat(cut.kept().offsets().values()).containsExactly(commit(900, EPOCH + 4));
+            assertThat(cut.readLostRecords()).isFalse();
+        }
+    }
+
+    @Test
+    void anOffsetOnAPartitionThatNeverArrivedIsDropped() {
+        WriterGroup.Cut<String> cut = cut("linked", NEVER_ARRIVED, 7);
+
+        assertThat(cut.kept().offsets()).isEmpty();
+        assertThat(cut.readLostRecords()).isTrue();
+    }
+
+    @Test
+    void anOffsetOnAnUnlinkedTopicNeitherCrossesNorCountsAsALoss() {
+        WriterGroup.Cut<String> cut = cut("other", CUT, 5000);
+
+        assertThat(cut.kept().offsets()).isEmpty();
+        assertThat(cut.readLostRecords()).isFalse();
+    }
+
+    @Test
+    void theCutLimitsACommitOnlyIfNoLaterGenerationWroteBeforeIt() {
+        assertThat(CommitLimit.of(CUTS, CUT, 5)).isEqualTo(new CommitLimit.None());
+        assertThat(CommitLimit.of(CUTS, CUT, 4)).isEqualTo(new CommitLimit.At(END));
+        assertThat(CommitLimit.of(CUTS, CUT, 3)).isEqualTo(new CommitLimit.At(END));
+        assertThat(CommitLimit.of(CUTS, CUT, 2)).isEqualTo(new CommitLimit.EndOfBand(CUT, 2));
+        assertThat(CommitLimit.of(CUTS, NEVER_ARRIVED, 4)).isEqualTo(new CommitLimit.EndOfBand(NEVER_ARRIVED, 4));
+        assertThat(CommitLimit.of(CUTS, PENDING, 4)).isEqualTo(new CommitLimit.Pending());
+    }
+
+    @Test
+    void aFailoverDismissesMembersWhoseCommitsCarryNoEpoch() {
+        var group = new WriterGroup<>(Map.of(new Slot("linked", 0), commit(5, -1)), false, List.of("member"));
+
+        assertThat(group.keepsMembers(false)).isTrue();
+        assertThat(group.keepsMembers(true)).isFalse();
+    }
+
+    @Test
+    void aSwitchoverHandsOnWhenTheLastFailoverWas() {
+        GroupMark failedOver = GroupMark.settled(CUTS, null, 1000);
+
+        GroupMark switched = GroupMark.settled(
+                new Cuts(6, false, Positions.NONE, Set.of()), GroupMark.of(failedOver.toCommit(1000)), 2000);
+
+        assertThat(switched).isEqualTo(new GroupMark(true, 6, new GroupMark.Failover(5, 1000)));
+    }
+}
