@@ -19,6 +19,7 @@
     <module>lab</module>
     <module>cli</module>
     <module>dist</module>
+    <module>system-tests/kafka-4.3</module>
     <module>system-tests</module>
   </modules>
 

@@ -8,21 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry point: {@code -javaagent:twinlog-agent.jar[=SETTINGS_FILE]}. */
 public final class Agent {
-    private static volatile NodeSettings settings = NodeSettings.of(null);
+    private static volatile @Nullable NodeSettings settings;
 
     private Agent() {}
 
     public static void premain(@Nullable String settingsFile, Instrumentation instrumentation) {
         try {
-            settings = NodeSettings.of(settingsFile);
             Weaver.install(instrumentation);
+            settings = NodeSettings.of(settingsFile);
         } catch (RuntimeException | LinkageError e) {
             throw halt(e);
         }
     }
 
     public static NodeSettings settings() {
-        return settings;
+        return java.util.Objects.requireNonNull(settings);
     }
 
     /** Stops the node, since one that runs without its fence could be a second writer. It never returns. */

@@ -1,9 +1,15 @@
 package io.twinlog.agent;
 
 import io.twinlog.client.SettingsFile;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.Spelling;
+import io.twinlog.witness.TlsSettings;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.jspecify.annotations.Nullable;
 
 /** The node's own settings file, which holds its secrets. It is read at each use, so they rotate without a restart. */
@@ -16,8 +22,24 @@ public final class NodeSettings {
 
     static NodeSettings of(@Nullable String file) {
         NodeSettings settings = new NodeSettings(file == null || file.isBlank() ? null : Path.of(file));
-        settings.peer();
+        settings.checkNames();
         return settings;
+    }
+
+    /** A misspelt security setting would otherwise mean no security. */
+    private void checkNames() {
+        List<String> known = Stream.concat(
+                        AdminClientConfig.configNames().stream().map(name -> "peer." + name),
+                        TlsSettings.NAMES.stream().map(name -> "witness." + name))
+                .sorted()
+                .toList();
+        for (String key : under("").keySet()) {
+            // A config provider's own settings have names that only it knows.
+            if (!known.contains(key) && !key.startsWith("peer.config.providers")) {
+                throw new Refusal("The settings file " + file + " has the unknown key '" + key + "'; did you mean '"
+                        + Spelling.nearest(key, known) + "'?");
+            }
+        }
     }
 
     /** A Kafka client's settings for the other cluster. */
@@ -32,7 +54,8 @@ public final class NodeSettings {
     private Map<String, String> under(String prefix) {
         Map<String, String> settings = new HashMap<>();
         if (file != null) {
-            SettingsFile.read(file).forEach((key, value) -> {
+            SettingsFile.read(file).forEach((typed, value) -> {
+                String key = typed.toLowerCase(java.util.Locale.ROOT);
                 if (key.startsWith(prefix)) {
                     settings.put(key.substring(prefix.length()), value);
                 }

@@ -26,10 +26,30 @@ final class KafkaRelease implements ClassFileLocator {
     private final String version;
     private final Map<String, String> renames = new HashMap<>();
 
-    private KafkaRelease(String version, Properties renamed) {
+    private final Properties differences;
+    private final @Nullable Bridge bridge;
+
+    private KafkaRelease(String version, Properties differences) {
         this.version = version;
-        renamed.forEach((now, then) ->
-                renames.put(now.toString().replace('.', '/'), then.toString().replace('.', '/')));
+        this.differences = differences;
+        differences.stringPropertyNames().stream()
+                .filter(key -> key.startsWith("org."))
+                .forEach(now -> renames.put(
+                        now.replace('.', '/'), differences.getProperty(now).replace('.', '/')));
+        try {
+            String standIn = differences.getProperty("bridge");
+            bridge = standIn == null ? null : new Bridge(files.locate(standIn).resolve());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    int argumentsOf(Hook hook) {
+        return Integer.parseInt(differences.getProperty(hook + ".arguments", String.valueOf(hook.arguments)));
+    }
+
+    String adviceOf(Hook hook) {
+        return differences.getProperty(hook + ".advice", hook.advice);
     }
 
     static KafkaRelease onClassPath() {
@@ -76,7 +96,7 @@ final class KafkaRelease implements ClassFileLocator {
 
     /** One of the agent's classes as it must be for this release; null if it needs no change. */
     byte @Nullable [] adapt(String name, byte[] original) {
-        if (renames.isEmpty()
+        if (bridge == null
                 || !isOurs(name)
                 || name.startsWith("io/twinlog/agent/hook/")
                 || name.startsWith("io/twinlog/core/")) {
@@ -84,7 +104,10 @@ final class KafkaRelease implements ClassFileLocator {
         }
         ClassWriter writer = new ClassWriter(0);
         new ClassReader(original)
-                .accept(new ClassRemapper(writer, new SimpleRemapper(OpenedClassReader.ASM_API, renames)), 0);
+                .accept(
+                        bridge.before(
+                                new ClassRemapper(writer, new SimpleRemapper(OpenedClassReader.ASM_API, renames))),
+                        0);
         return writer.toByteArray();
     }
 

@@ -95,8 +95,10 @@ public final class Weaver implements ClassFileTransformer {
         return misfits;
     }
 
-    private static ElementMatcher.Junction<MethodDescription> method(Hook hook) {
-        return hasMethodName(hook.method).and(takesArguments(hook.arguments)).and(not(isBridge()));
+    private ElementMatcher.Junction<MethodDescription> method(Hook hook) {
+        return hasMethodName(hook.method)
+                .and(takesArguments(files.argumentsOf(hook)))
+                .and(not(isBridge()));
     }
 
     @Override
@@ -119,8 +121,9 @@ public final class Weaver implements ClassFileTransformer {
                 .with(MethodGraph.Compiler.ForDeclaredMethods.INSTANCE)
                 .decorate(types.describe(name).resolve(), ClassFileLocator.Simple.of(name, original));
         for (Hook hook : hooks.getOrDefault(target, List.of())) {
-            builder = builder.visit(
-                    Advice.to(types.describe(hook.advice).resolve(), files).on(method(hook)));
+            builder =
+                    builder.visit(Advice.to(types.describe(files.adviceOf(hook)).resolve(), files)
+                            .on(method(hook)));
         }
         return builder.make(types).getBytes();
     }

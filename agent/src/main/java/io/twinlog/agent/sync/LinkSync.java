@@ -34,7 +34,8 @@ final class LinkSync {
     /** Kafka may refuse a change for a reason that passes unseen, such as a policy's. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final Set<String> KNOWN_SETTINGS = Set.copyOf(LogConfig.configNames());
+    private static final Set<String> KNOWN_SETTINGS =
+            Set.copyOf(LogConfig.configKeys().keySet());
 
     private final Broker broker;
     private final LocalMetadata metadata;
