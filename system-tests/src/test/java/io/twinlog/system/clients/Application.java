@@ -1,0 +1,82 @@
+package io.twinlog.system.clients;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+
+import java.io.BufferedReader;
+
+/** A running application, and all that it has printed. */
+final class Application implements AutoCloseable {
+    final Client client;
+    private final Process process;
+    private final List<Line> lines = Collections.synchronizedList(new ArrayList<>());
+
+    record Line(long timeMs, String event, List<String> words) {
+        Stored stored() {
+            return new Stored(
+                    words.get(0), Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)), words.get(3));
+        }
+
+        /** Names one of the things that must each go on after a flip. */
+        String activity() {
+            return event.equals("committed") ? event : event + " " + words.get(0) + " " + words.get(1);
+        }
+    }
+
+    Application(Client client, String bootstrapServers, List<String> settings, Path logs) throws IOException {
+        this.client = client;
+        process = new ProcessBuilder(client.command(bootstrapServers, settings))
+                .redirectError(logs.resolve(client.application() + ".log").toFile())
+                .start();
+        Thread reader = new Thread(this::listen, client.application());
+        reader.setDaemon(true);
+        reader.start();
+    }
+
+    String events() {
+        return client.application() + "-events";
+    }
+
+    String transfers() {
+        return client.application() + "-transfers";
+    }
+
+    List<Line> lines(String... events) {
+        List<String> wanted = List.of(events);
+        return List.copyOf(lines).stream()
+                .filter(line -> wanted.contains(line.event()))
+                .toList();
+    }
+
+    /** Whether it has, since then, committed, written to every partition, and read from every partition. */
+    boolean hasWorkedSince(long timeMs) {
+        return lines("sent", "read", "committed").stream()
+                        .filter(line -> line.timeMs() > timeMs)
+                        .map(Line::activity)
+                        .distinct()
+                        .count()
+                == 1 + 3 * JavaApplication.PARTITIONS;
+    }
+
+    private void listen() {
+        try (BufferedReader output = process.inputReader()) {
+            output.lines()
+                    .map(line -> List.of(line.split(" ")))
+                    .filter(words -> words.size() > 1 && words.get(0).matches("\\d{13}"))
+                    .forEach(words ->
+                            lines.add(new Line(Long.parseLong(words.get(0)), words.get(1), words.subList(2, words.size()))));
+        } catch (IOException | UncheckedIOException e) {
+            // Closing the application closes its output too.
+            process.destroyForcibly();
+        }
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}

@@ -1,0 +1,53 @@
+package io.twinlog.system.clients;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.Sandbox;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+
+/** One application for each installed client library, on a sandbox's following listeners. */
+final class Fleet implements AutoCloseable {
+    private static final Duration LIMIT = Duration.ofSeconds(150);
+
+    final Map<Client, Application> applications = new TreeMap<>();
+
+    Fleet(Sandbox sandbox, Function<Client, List<String>> settings) throws Exception {
+        List<Client> clients = Stream.of(Client.values()).filter(Client::isInstalled).toList();
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.clients()))) {
+            admin.createTopics(clients.stream()
+                            .flatMap(client -> Stream.of(client.application() + "-events", client.application() + "-transfers"))
+                            .map(name -> new NewTopic(name, JavaApplication.PARTITIONS, (short) 3))
+                            .toList())
+                    .all()
+                    .get();
+        }
+        for (Client client : clients) {
+            applications.put(client, new Application(client, sandbox.clients(), settings.apply(client), sandbox.dir()));
+        }
+    }
+
+    /** Waits until everything in every application has gone on from now, and stops at the first failure. */
+    void awaitWork() {
+        long now = System.currentTimeMillis();
+        for (Application application : applications.values()) {
+            Await.until(
+                    LIMIT,
+                    () -> application.hasWorkedSince(now) || !application.lines("failed").isEmpty(),
+                    () -> application.client + " is stuck");
+            assertThat(application.lines("failed")).as("%s", application.client).isEmpty();
+        }
+    }
+
+    @Override
+    public void close() {
+        applications.values().forEach(Application::close);
+    }
+}

@@ -1,0 +1,173 @@
+package io.twinlog.system.clients;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.system.clients.Application.Line;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Unmodified applications with default settings run through a switchover, a failover that loses records, and a
+ * failback. The clusters have the same node IDs, which is the harder case.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RunningClientsIT {
+    private Sandbox sandbox;
+    private Fleet fleet;
+    private long lineCutMs;
+    private long killedMs;
+    private long failbackMs;
+    private final Map<String, List<Stored>> logs = new HashMap<>();
+
+    @BeforeAll
+    void flipThreeTimes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+        sandbox = Sandbox.up(dir, new SandboxOptions().sameNodeIds().rttMs(20));
+        fleet = new Fleet(sandbox, client -> List.of());
+        fleet.awaitWork();
+        sandbox.awaitPromotable(WEST);
+        sandbox.twinlog(WEST, "switchover");
+        fleet.awaitWork();
+
+        sandbox.awaitPromotable(EAST);
+        lineCutMs = System.currentTimeMillis();
+        sandbox.cut(WEST, EAST);
+        fleet.awaitWork();
+        fleet.awaitWork();
+        sandbox.kill(WEST);
+        killedMs = System.currentTimeMillis();
+        sandbox.twinlog(EAST, "failover");
+        fleet.awaitWork();
+
+        sandbox.heal(WEST);
+        sandbox.start(WEST);
+        sandbox.twinlog(WEST, "rejoin");
+        failbackMs = System.currentTimeMillis();
+        sandbox.twinlog(WEST, "switchover");
+        fleet.awaitWork();
+        for (Application application : fleet.applications.values()) {
+            for (String topic : List.of(application.events(), application.transfers())) {
+                logs.put(topic, Stored.readAll(sandbox.west().direct(), topic));
+            }
+        }
+    }
+
+    @AfterAll
+    void stop() {
+        Optional.ofNullable(fleet).ifPresent(Fleet::close);
+        Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anIdempotentProducerLosesOnlyWhatTheFailoverCutOffAndRepeatsNothing(Client client) {
+        Application application = application(client);
+        List<Stored> log = logs.get(application.events());
+        long last = lastInEveryPartition(log);
+        Set<Stored> kept = new HashSet<>(log);
+        List<Line> lost = application.lines("sent").stream()
+                .filter(line -> line.stored().number() <= last && !kept.contains(line.stored()))
+                .toList();
+
+        assertThat(lost).isNotEmpty().allMatch(line -> wasAtRisk(line.timeMs()));
+        numbersByPartition(log)
+                .forEach(numbers -> assertThat(numbers).isSorted().doesNotHaveDuplicates());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eachTransactionIsWholeAndEndedAsItsProducerWasTold(Client client) {
+        Application application = application(client);
+        List<Stored> log = logs.get(application.transfers());
+        long last = lastInEveryPartition(log);
+        List<List<Long>> partitions = numbersByPartition(log).stream()
+                .map(numbers -> numbers.stream().filter(number -> number <= last).toList())
+                .toList();
+        List<Long> visible = partitions.get(0);
+
+        assertThat(partitions).hasSize(JavaApplication.PARTITIONS).containsOnly(visible);
+        assertThat(visible).isSorted().doesNotHaveDuplicates();
+        assertThat(application.lines("aborted")).isNotEmpty().noneMatch(line -> visible.contains(number(line)));
+        assertThat(application.lines("committed"))
+                .filteredOn(line -> number(line) <= last && !visible.contains(number(line)))
+                .allMatch(line -> line.timeMs() < killedMs);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSwitchoverAbortsNothing(Client client) {
+        assertThat(application(client).lines("aborted"))
+                .allMatch(line -> line.timeMs() > lineCutMs && line.timeMs() < failbackMs);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aConsumerSkipsNothingAndReadsNothingAgainAtASwitchover(Client client) {
+        Application application = application(client);
+        List<Stored> log = new ArrayList<>(logs.get(application.events()));
+        log.addAll(logs.get(application.transfers()));
+        Supplier<Set<Stored>> unread = () -> {
+            Set<Stored> left = new HashSet<>(log);
+            application.lines("read").forEach(line -> left.remove(line.stored()));
+            return left;
+        };
+        Await.until(Duration.ofSeconds(30), () -> unread.get().isEmpty(), () -> "never read: " + unread.get());
+
+        Set<Stored> seen = new HashSet<>();
+        assertThat(application.lines("read"))
+                .filteredOn(line -> !seen.add(line.stored()))
+                .allMatch(line -> line.timeMs() > lineCutMs && line.timeMs() < failbackMs);
+    }
+
+    private Application application(Client client) {
+        assumeTrue(client.isInstalled(), "run .ci/run once to install librdkafka");
+        return fleet.applications.get(client);
+    }
+
+    /** What was acknowledged just before the line was cut may not have crossed it. */
+    private boolean wasAtRisk(long timeMs) {
+        return timeMs > lineCutMs - Duration.ofSeconds(10).toMillis()
+                && timeMs < killedMs + Duration.ofSeconds(1).toMillis();
+    }
+
+    private static long number(Line line) {
+        return Long.parseLong(line.words().get(0));
+    }
+
+    private static List<List<Long>> numbersByPartition(List<Stored> log) {
+        return List.copyOf(log.stream()
+                .collect(Collectors.groupingBy(Stored::partition, Collectors.mapping(Stored::number, Collectors.toList())))
+                .values());
+    }
+
+    /** The applications still run while the logs are read, so their ends are ragged. */
+    private static long lastInEveryPartition(List<Stored> log) {
+        return numbersByPartition(log).stream()
+                .mapToLong(numbers -> numbers.get(numbers.size() - 1))
+                .min()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,43 @@
+package io.twinlog.system.clients;
+import io.twinlog.lab.sandbox.Await;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** A record, and where it is. */
+record Stored(String topic, int partition, long offset, String value) {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+
+    /** What a read-committed consumer gets from a topic, in each partition's order. */
+    static List<Stored> readAll(String bootstrapServers, String topic) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", bootstrapServers, "isolation.level", "read_committed");
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
+                    .map(info -> new TopicPartition(topic, info.partition()))
+                    .toList();
+            consumer.assign(partitions);
+            consumer.seekToBeginning(partitions);
+            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+            List<Stored> all = new ArrayList<>();
+            Await.until(
+                    LIMIT,
+                    () -> {
+                        consumer.poll(Duration.ofMillis(100))
+                                .forEach(one -> all.add(new Stored(topic, one.partition(), one.offset(), one.value())));
+                        return partitions.stream().allMatch(each -> consumer.position(each) >= ends.get(each));
+                    },
+                    () -> "could not read " + topic + " up to " + ends);
+            return all;
+        }
+    }
+
+    long number() {
+        return Long.parseLong(value);
+    }
+}

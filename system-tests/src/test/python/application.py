@@ -1,0 +1,110 @@
+"""An ordinary application on librdkafka, which prints what happens to it.
+
+The twin of JavaApplication.java, which describes the arguments and the lines.
+"""
+
+import logging
+import os
+import sys
+import threading
+import time
+from itertools import count
+from typing import Any
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer
+
+PARTITIONS = 6
+PAUSE_S = 0.02
+Settings = dict[str, Any]
+output = threading.Lock()
+
+
+def say(*words: object) -> None:
+    with output:
+        print(time.time_ns() // 1_000_000, *words, flush=True)
+
+
+class MetadataRequests(logging.Handler):
+    """Counts from the protocol log, since the statistics forget brokers that have gone."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if "Sent MetadataRequest" in record.getMessage():
+            say("metadata", record.name)
+
+
+def watched(settings: Settings, role: str) -> Settings:
+    def on_error(error: KafkaError) -> None:
+        if error.fatal():
+            say("failed", role, error)
+
+    logger = logging.getLogger(role)
+    logger.setLevel(logging.DEBUG)
+    logger.addHandler(MetadataRequests())
+    return {**settings, "debug": "protocol", "logger": logger, "error_cb": on_error}
+
+
+def say_record(event: str, message: Message) -> None:
+    value = message.value() or b""
+    say(event, message.topic(), message.partition(), message.offset(), value.decode())
+
+
+def produce(name: str, settings: Settings) -> None:
+    def on_delivery(error: KafkaError | None, message: Message) -> None:
+        if error is None:
+            say_record("sent", message)
+        else:
+            say("failed", "producer", error)
+
+    producer = Producer({**watched(settings, "producer"), "enable.idempotence": True})
+    for number in count():
+        for partition in range(PARTITIONS):
+            producer.produce(f"{name}-events", str(number), partition=partition, on_delivery=on_delivery)
+        time.sleep(PAUSE_S)
+        producer.poll(0)
+
+
+def transact(name: str, settings: Settings) -> None:
+    producer = Producer({**watched(settings, "transactor"), "transactional.id": name})
+    producer.init_transactions()
+    for number in count():
+        try:
+            producer.begin_transaction()
+            # Half is acknowledged before the rest is sent, so that a flip can fall between.
+            for partition in range(PARTITIONS):
+                producer.produce(f"{name}-transfers", str(number), partition=partition)
+                if partition == PARTITIONS // 2:
+                    producer.flush()
+                    time.sleep(PAUSE_S)
+            producer.commit_transaction()
+            say("committed", number)
+        except KafkaException as failure:
+            error: KafkaError = failure.args[0]
+            # A send says only "wrong state" once the transaction has failed.
+            if not error.txn_requires_abort() and error.code() != KafkaError._STATE:
+                raise
+            producer.abort_transaction()
+            say("aborted", number, error)
+        time.sleep(PAUSE_S)
+
+
+def consume(name: str, settings: Settings) -> None:
+    consumer = Consumer({**watched(settings, "consumer"), "group.id": name, "auto.offset.reset": "earliest"})
+    consumer.subscribe([f"{name}-events", f"{name}-transfers"])
+    while True:
+        message = consumer.poll(1)
+        if message is not None and message.error() is None:
+            say_record("read", message)
+
+
+def main() -> None:
+    name = sys.argv[1]
+    settings: Settings = dict(argument.split("=", 1) for argument in sys.argv[2:])
+    threading.excepthook = lambda crash: say("failed", crash.thread, repr(crash.exc_value))
+    for role in (produce, transact, consume):
+        threading.Thread(target=role, args=(name, settings), daemon=True).start()
+    sys.stdin.read()
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()
