@@ -1,13 +1,12 @@
 package io.twinlog.system.clients;
 
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.io.IOException;
 import java.util.List;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-
-import java.io.BufferedReader;
 
 /** A running application, and all that it has printed. */
 final class Application implements AutoCloseable {
@@ -17,8 +16,7 @@ final class Application implements AutoCloseable {
 
     record Line(long timeMs, String event, List<String> words) {
         Stored stored() {
-            return new Stored(
-                    words.get(0), Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)), words.get(3));
+            return new Stored(words.get(0), Integer.parseInt(words.get(1)), Long.parseLong(words.get(2)), words.get(3));
         }
 
         /** Names one of the things that must each go on after a flip. */
@@ -67,8 +65,8 @@ final class Application implements AutoCloseable {
             output.lines()
                     .map(line -> List.of(line.split(" ")))
                     .filter(words -> words.size() > 1 && words.get(0).matches("\\d{13}"))
-                    .forEach(words ->
-                            lines.add(new Line(Long.parseLong(words.get(0)), words.get(1), words.subList(2, words.size()))));
+                    .forEach(words -> lines.add(
+                            new Line(Long.parseLong(words.get(0)), words.get(1), words.subList(2, words.size()))));
         } catch (IOException | UncheckedIOException e) {
             // Closing the application closes its output too.
             process.destroyForcibly();

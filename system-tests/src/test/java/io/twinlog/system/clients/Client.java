@@ -1,12 +1,11 @@
 package io.twinlog.system.clients;
 
-import java.util.ArrayList;
+import java.io.File;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.nio.file.Path;
-
-import java.io.File;
 
 /** A client library, and how an application on it is started. */
 enum Client {
@@ -46,7 +45,9 @@ enum Client {
         List<String> command = new ArrayList<>(
                 switch (this) {
                     case LIBRDKAFKA ->
-                        List.of(PYTHON.toString(), MODULE.resolve("src/test/python/application.py").toString());
+                        List.of(
+                                PYTHON.toString(),
+                                MODULE.resolve("src/test/python/application.py").toString());
                     case JAVA_3_9 ->
                         java(MODULE.resolve("target/test-classes")
                                 + File.pathSeparator

@@ -1,15 +1,15 @@
 package io.twinlog.system.clients;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.TreeMap;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 
@@ -20,10 +20,12 @@ final class Fleet implements AutoCloseable {
     final Map<Client, Application> applications = new TreeMap<>();
 
     Fleet(Sandbox sandbox, Function<Client, List<String>> settings) throws Exception {
-        List<Client> clients = Stream.of(Client.values()).filter(Client::isInstalled).toList();
+        List<Client> clients =
+                Stream.of(Client.values()).filter(Client::isInstalled).toList();
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.clients()))) {
             admin.createTopics(clients.stream()
-                            .flatMap(client -> Stream.of(client.application() + "-events", client.application() + "-transfers"))
+                            .flatMap(client ->
+                                    Stream.of(client.application() + "-events", client.application() + "-transfers"))
                             .map(name -> new NewTopic(name, JavaApplication.PARTITIONS, (short) 3))
                             .toList())
                     .all()
@@ -40,7 +42,8 @@ final class Fleet implements AutoCloseable {
         for (Application application : applications.values()) {
             Await.until(
                     LIMIT,
-                    () -> application.hasWorkedSince(now) || !application.lines("failed").isEmpty(),
+                    () -> application.hasWorkedSince(now)
+                            || !application.lines("failed").isEmpty(),
                     () -> application.client + " is stuck");
             assertThat(application.lines("failed")).as("%s", application.client).isEmpty();
         }

@@ -1,20 +1,19 @@
 package io.twinlog.system.clients;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.system.clients.Application.Line;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,8 +29,8 @@ class FlipTimes {
     void measure(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         SandboxOptions options = new SandboxOptions().brokers(BROKERS).rttMs(60);
         try (Sandbox sandbox = Sandbox.up(dir, Boolean.getBoolean("sameNodeIds") ? options.sameNodeIds() : options);
-                Fleet fleet =
-                        new Fleet(sandbox, client -> FAULT.equals("silence") ? client.settingsForSilence() : List.of())) {
+                Fleet fleet = new Fleet(
+                        sandbox, client -> FAULT.equals("silence") ? client.settingsForSilence() : List.of())) {
             fleet.awaitWork();
             sandbox.awaitPromotable(WEST);
             flip(fleet, "switchover", () -> sandbox.twinlog(WEST, "switchover"));
@@ -61,10 +60,13 @@ class FlipTimes {
                     longestGap(application.lines("sent"), start),
                     longestGap(application.lines("committed"), start),
                     longestGap(application.lines("read"), start),
-                    application.lines("aborted").stream().filter(line -> line.timeMs() > start).count(),
+                    application.lines("aborted").stream()
+                            .filter(line -> line.timeMs() > start)
+                            .count(),
                     application.lines("metadata").stream()
                             .filter(line -> line.timeMs() > start)
-                            .collect(Collectors.groupingBy(line -> line.words().get(0), TreeMap::new, Collectors.counting())));
+                            .collect(Collectors.groupingBy(
+                                    line -> line.words().get(0), TreeMap::new, Collectors.counting())));
         }
     }
 

@@ -38,7 +38,10 @@ public final class JavaApplication {
 
     private JavaApplication(String[] arguments) {
         name = arguments[0];
-        Arrays.stream(arguments).skip(1).map(pair -> pair.split("=", 2)).forEach(pair -> settings.put(pair[0], pair[1]));
+        Arrays.stream(arguments)
+                .skip(1)
+                .map(pair -> pair.split("=", 2))
+                .forEach(pair -> settings.put(pair[0], pair[1]));
     }
 
     public static void main(String[] arguments) throws IOException {

@@ -1,18 +1,5 @@
 package io.twinlog.system.clients;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +9,17 @@ import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.system.clients.Application.Line;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -104,7 +102,8 @@ class RunningClientsIT {
         List<Stored> log = logs.get(application.transfers());
         long last = lastInEveryPartition(log);
         List<List<Long>> partitions = numbersByPartition(log).stream()
-                .map(numbers -> numbers.stream().filter(number -> number <= last).toList())
+                .map(numbers ->
+                        numbers.stream().filter(number -> number <= last).toList())
                 .toList();
         List<Long> visible = partitions.get(0);
 
@@ -159,7 +158,8 @@ class RunningClientsIT {
 
     private static List<List<Long>> numbersByPartition(List<Stored> log) {
         return List.copyOf(log.stream()
-                .collect(Collectors.groupingBy(Stored::partition, Collectors.mapping(Stored::number, Collectors.toList())))
+                .collect(Collectors.groupingBy(
+                        Stored::partition, Collectors.mapping(Stored::number, Collectors.toList())))
                 .values());
     }
 

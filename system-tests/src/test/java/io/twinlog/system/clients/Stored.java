@@ -1,11 +1,10 @@
 package io.twinlog.system.clients;
-import io.twinlog.lab.sandbox.Await;
 
-import java.util.ArrayList;
+import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -16,7 +15,8 @@ record Stored(String topic, int partition, long offset, String value) {
 
     /** What a read-committed consumer gets from a topic, in each partition's order. */
     static List<Stored> readAll(String bootstrapServers, String topic) {
-        Map<String, Object> settings = Map.of("bootstrap.servers", bootstrapServers, "isolation.level", "read_committed");
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", bootstrapServers, "isolation.level", "read_committed");
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                     .map(info -> new TopicPartition(topic, info.partition()))
