@@ -133,8 +133,11 @@ final class Cutter {
     /** A log that lost covered records would tear transactions, unless the writer itself had dropped them. */
     private boolean isShort(Link link, Leader leader, Lineage lineage) {
         Position end = lineage.position(lineage.end());
-        if (!broker.service(Coverage.class).covers(link, leader.id(), end.offset(), end.leaderEpoch())
-                || leader.log().config().uncleanLeaderElectionEnable) {
+        Coverage coverage = broker.service(Coverage.class);
+        // Where no point applies, every offset counts as covered.
+        boolean belowPoint = coverage.covers(link, leader.id(), end.offset(), end.leaderEpoch())
+                && !coverage.covers(link, leader.id(), Long.MAX_VALUE - 1, end.leaderEpoch());
+        if (!belowPoint || leader.log().config().uncleanLeaderElectionEnable) {
             return false;
         }
         return saved(link)
