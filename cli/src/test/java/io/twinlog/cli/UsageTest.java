@@ -1,0 +1,96 @@
+package io.twinlog.cli;
+
+import java.io.PrintWriter;
+import java.util.stream.Stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** Mistakes that the command line catches with no cluster. */
+class UsageTest {
+    private record Run(int status, String out, String err) {}
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            status | Missing required option: '--bootstrap-server
+            status --bootstrap-server east | 'east' is not HOST:PORT
+            status --bootstrap-server east:99999 | 'east:99999' is not HOST:PORT
+            swichover | did you mean 'switchover'?
+            switchover --bootstrap-server a:1 --dryrun | did you mean '--dry-run'?
+            switchover --bootstrap-server a:1 --timeout soon | 'soon' is not a time
+            link | see 'twinlog link --help'
+            sandbox up --dir d --brokers 0 | choose from 1 to 64
+            """)
+    void wrongUsageGetsOneSentenceAndStatusTwo(String command, String expected) {
+        Run run = run(command.split(" "));
+
+        assertThat(run.status).isEqualTo(2);
+        assertThat(run.err).contains(expected).doesNotContain("Exception", "Refusal", ".;").hasLineCount(1);
+        assertThat(run.out).isEmpty();
+    }
+
+    @Test
+    void anAddressWhereNothingListensIsNamedInTextAndInJson() throws IOException {
+        String address;
+        try (ServerSocket closedAtOnce = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + closedAtOnce.getLocalPort();
+        }
+
+        Run run = run("failover", "--json", "--bootstrap-server", address);
+
+        assertThat(run.status).isEqualTo(1);
+        assertThat(run.err).contains("nothing listens at " + address, "check the address").hasLineCount(1);
+        assertThat(Json.TEXT.readTree(run.out).get("error").asText()).isEqualTo(run.err.strip());
+    }
+
+    @Test
+    void aMisspeltClientSettingIsNamedWithItsNearestMatch(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("c.properties"), "\uFEFFsecurity.protocl = SSL \r\n");
+
+        Run run = run("status", "--bootstrap-server", "127.0.0.1:1", "--command-config", file.toString());
+
+        assertThat(run.err).contains("'security.protocl'", "'security.protocol'");
+    }
+
+    @Test
+    void everyCommandTakesJsonAndIsInTheManual() throws IOException {
+        String manual = Files.readString(Path.of("../docs/commands.md")) + Files.readString(Path.of("../docs/sandbox.md"));
+
+        assertThat(leaves(Twinlog.commandLine()).toList()).isNotEmpty().allSatisfy(command -> {
+            assertThat(command.getCommandSpec().findOption("--json")).as(command.getCommandName()).isNotNull();
+            assertThat(manual).contains("`" + command.getCommandSpec().qualifiedName().replace("twinlog ", ""));
+        });
+    }
+
+    @Test
+    void everyExampleInTheHelpParses() {
+        List<String> examples = leaves(Twinlog.commandLine())
+                .flatMap(command -> String.join("\n", command.getCommandSpec().usageMessage().footer()).replace("\\\n", " ").lines())
+                .map(line -> line.replaceAll(" [>|#] .*", "").strip())
+                .filter(line -> line.startsWith("twinlog "))
+                .toList();
+
+        assertThat(examples).hasSizeGreaterThan(20).allSatisfy(example -> assertThat(
+                Twinlog.commandLine().parseArgs(example.substring("twinlog ".length()).split(" +")).hasSubcommand()).isTrue());
+    }
+
+    private static Stream<CommandLine> leaves(CommandLine command) {
+        return command.getSubcommands().isEmpty()
+                ? Stream.of(command)
+                : command.getSubcommands().values().stream().flatMap(UsageTest::leaves);
+    }
+
+    private static Run run(String... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int status = Twinlog.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments);
+        return new Run(status, out.toString(), err.toString());
+    }
+}
