@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.message.DescribeClusterRequestData;
+
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster as the command line sees it. Its failures are sentences for the operator. */
@@ -40,7 +40,7 @@ public final class Remote implements AutoCloseable {
 
     Remote(List<String> bootstrap, @Nullable Path commandConfig) {
         this.bootstrap = bootstrap;
-        this.settings = commandConfig == null ? Map.of() : SettingsFile.read(commandConfig);
+        this.settings = commandConfig == null ? Map.of() : SettingsFile.checked(commandConfig, SettingsFile.kafkaClientNames(), key -> true);
         this.connections = new Connections(Dialer.of(() -> settings));
         this.client = new ClusterClient(connections, bootstrap, null);
     }
@@ -137,7 +137,7 @@ public final class Remote implements AutoCloseable {
     private static Object hello(KafkaConnection connection) {
         try {
             return connection.call(
-                    new DescribeClusterRequest.Builder(new DescribeClusterRequestData()), GREETING_LIMIT);
+                    new ApiVersionsRequest.Builder(), GREETING_LIMIT);
         } catch (KafkaException | BufferUnderflowException notKafka) {
             throw new NoAnswer(connection.endpoint() + " answered in another protocol");
         }

@@ -10,12 +10,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a status on one screen, however many partitions the link has. */
 final class StatusText {
     private static final int PARTITIONS = 5;
     private static final int PROBLEMS = 3;
-    private static final int ERROR_LENGTH = 70;
+    private static final int SYNCS_A_LINE = 4;
 
     private StatusText() {}
 
@@ -37,8 +38,7 @@ final class StatusText {
                         "PARTITION BEHIND",
                         "RECORDS",
                         "TIME")),
-                section(Text.table(
-                        status.syncs(), Integer.MAX_VALUE, StatusText::row, "SYNC", "LAST SUCCESS", "LAST ERROR")));
+                section(syncs(status.syncs())));
     }
 
     static String summary(LinkStatus status) {
@@ -61,8 +61,8 @@ final class StatusText {
                         Text.number(status.lagRecords()),
                         Text.count(status.partitions(), "partition"),
                         Text.count(status.topics(), "topic")));
-        figure(text, status, "recovery_point_age_ms", "Recovery point age");
-        figure(text, status, "records_at_risk", "Records that a failover would lose");
+        text.append("  Recovery point age: %s.  Records at risk in a failover: %s.\n".formatted(
+Text.time(status.figures().get("recovery_point_age_ms")), Text.number(status.figures().get("records_at_risk"))));
         return text.toString();
     }
 
@@ -73,7 +73,7 @@ final class StatusText {
                         .limit(limit)
                         .map(problem -> "  %s %s\n          %s\n"
                                 .formatted(
-                                        problem.blocking() ? "PROBLEM" : "warning", problem.text(), problem.remedy()))
+                                        problem.blocking() ? "PROBLEM" : "warning", oneLine(problem.text()), problem.remedy()))
                         .collect(joining())
                 + (problems.size() > limit
                         ? "  and %d more (%s)\n".formatted(problems.size() - limit, whereTheRestIs)
@@ -84,16 +84,21 @@ final class StatusText {
         return text.isEmpty() ? "" : "\n" + text;
     }
 
-    private static void figure(StringBuilder text, LinkStatus status, String name, String label) {
-        Long value = status.figures().get(name);
-        text.append("  %s: %s.\n".formatted(label, name.endsWith("_ms") ? Text.time(value) : Text.number(value)));
+    /** A few to a line, then the errors. */
+    private static String syncs(List<SyncHealth> syncs) {
+        StringBuilder text = new StringBuilder();
+        for (int i = 0; i < syncs.size(); i += SYNCS_A_LINE) {
+            text.append(syncs.subList(i, Math.min(i + SYNCS_A_LINE, syncs.size())).stream()
+                    .map(sync -> sync.kind() + " " + (sync.successAgeMs() == null ? "never" : Text.time(sync.successAgeMs())))
+                    .collect(joining(", ", i == 0 ? "  Since last success: " : " ".repeat(22), "\n")));
+        }
+        syncs.stream()
+                .filter(sync -> sync.lastError() != null)
+                .forEach(sync -> text.append("  Last error of %s: %s\n".formatted(sync.kind(), oneLine(sync.lastError()))));
+        return text.toString();
     }
 
-    private static List<?> row(SyncHealth sync) {
-        String error = Objects.requireNonNullElse(sync.lastError(), "none").replace('\n', ' ');
-        return List.of(
-                sync.kind(),
-                sync.successAgeMs() == null ? "never" : Text.time(sync.successAgeMs()) + " ago",
-                error.length() > ERROR_LENGTH ? error.substring(0, ERROR_LENGTH) + "..." : error);
+    private static String oneLine(@Nullable String text) {
+        return String.valueOf(text).replace('\n', ' ');
     }
 }

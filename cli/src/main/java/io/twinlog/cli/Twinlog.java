@@ -78,7 +78,10 @@ public final class Twinlog {
         String next = similar.isEmpty()
                 ? "see '" + command.getCommandSpec().qualifiedName() + " --help'."
                 : "did you mean '" + similar.get(0) + "'?";
-        return fail(command, List.of(arguments), failure.getMessage() + "; " + next, WRONG_USAGE);
+        String sentence = failure.getCause() instanceof Refusal refusal
+? Futures.message(refusal)
+: failure.getMessage() + "; " + next;
+return fail(command, List.of(arguments), sentence, WRONG_USAGE);
     }
 
     private static String explain(Throwable failure) {

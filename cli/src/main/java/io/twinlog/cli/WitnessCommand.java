@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.SettingsFile;
+import io.twinlog.witness.TlsSettings;
 import io.twinlog.witness.WitnessServer;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ final class WitnessCommand extends BaseCommand {
     protected void run() throws InterruptedException {
         try (WitnessServer server = WitnessServer.start(
                 new InetSocketAddress(listen.host(), listen.port()),
-                () -> config == null ? Map.of() : SettingsFile.read(config))) {
+                () -> config == null ? Map.of() : SettingsFile.checked(config, TlsSettings.NAMES, key -> false))) {
             output.result(Map.of("url", server.url()), () -> "The witness listens at " + server.url());
             Thread.currentThread().join();
         }

@@ -41,7 +41,7 @@ class StatusTextTest {
     }
 
     private static LinkStatus status(Long lag, List<PartitionLag> lags, List<Problem> problems) {
-        List<SyncHealth> syncs = Stream.of("mirror", "groups", "topics", "access", "witness", "point").map(kind -> new SyncHealth(kind, 20L, null)).toList();
+        List<SyncHealth> syncs = Stream.of("mirror", "groups", "topics", "access", "witness", "peer", "point").map(kind -> new SyncHealth(kind, 20L, null)).toList();
         return new LinkStatus("main", "w", "e", "standby", Phase.FOLLOWING, 1, true, false, "writer", null, lag, 1, lags.size(), lags, Map.of(), syncs, problems);
     }
 }

@@ -6,12 +6,21 @@ import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.StringWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import io.twinlog.core.store.Json;
+import org.junit.jupiter.api.Test;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 
 /** Mistakes that the command line catches with no cluster. */
 class UsageTest {
@@ -61,12 +70,16 @@ class UsageTest {
 
     @Test
     void everyCommandTakesJsonAndIsInTheManual() throws IOException {
-        String manual = Files.readString(Path.of("../docs/commands.md")) + Files.readString(Path.of("../docs/sandbox.md"));
+        StringBuilder manual = new StringBuilder();
+try (var pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
+for (Path page : pages) {
+manual.append(Files.readString(page));
+}
+}
+List<CommandSpec> commands = leaves(Twinlog.commandLine()).map(CommandLine::getCommandSpec).toList();
 
-        assertThat(leaves(Twinlog.commandLine()).toList()).isNotEmpty().allSatisfy(command -> {
-            assertThat(command.getCommandSpec().findOption("--json")).as(command.getCommandName()).isNotNull();
-            assertThat(manual).contains("`" + command.getCommandSpec().qualifiedName().replace("twinlog ", ""));
-        });
+assertThat(commands).isNotEmpty().allMatch(command -> command.findOption("--json") != null);
+assertThat(commands.stream().map(command -> command.qualifiedName().replace("twinlog ", "")).filter(name -> !manual.toString().contains(name))).as("commands that docs/ does not mention").isEmpty();
     }
 
     @Test

@@ -14,7 +14,7 @@ public final class Spelling {
     }
 
     /** The fewest insertions, deletions and replacements that turn one word into the other. */
-    private static int distance(String from, String to) {
+    public static int distance(String from, String to) {
         int[] row = IntStream.rangeClosed(0, to.length()).toArray();
         for (int i = 1; i <= from.length(); i++) {
             int diagonal = row[0];
