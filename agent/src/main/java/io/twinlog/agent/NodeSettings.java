@@ -1,8 +1,6 @@
 package io.twinlog.agent;
 
 import io.twinlog.client.SettingsFile;
-import io.twinlog.core.Refusal;
-import io.twinlog.core.Spelling;
 import io.twinlog.witness.TlsSettings;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -33,12 +31,9 @@ public final class NodeSettings {
                         TlsSettings.NAMES.stream().map(name -> "witness." + name))
                 .sorted()
                 .toList();
-        for (String key : under("").keySet()) {
+        if (file != null) {
             // A config provider's own settings have names that only it knows.
-            if (!known.contains(key) && !key.startsWith("peer.config.providers")) {
-                throw new Refusal("The settings file " + file + " has the unknown key '" + key + "'; did you mean '"
-                        + Spelling.nearest(key, known) + "'?");
-            }
+            SettingsFile.checked(file, known, key -> key.startsWith("peer.config.providers"));
         }
     }
 

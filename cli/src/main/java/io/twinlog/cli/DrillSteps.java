@@ -93,7 +93,7 @@ final class DrillSteps {
             name = "load",
             description = "Run one shard of a profile's clients, and record what they send and get back.",
             footer =
-                    "  twinlog drill load --profile kestrel --dir d --shard 0 --shards 8 --for 3m --clients ... --east ... --west ...")
+                    "  twinlog drill load --profile kestrel --dir d --shard 0 --shards 8 --for 3m --clients east-1:9093,west-1:9093 --east east-1:9092 --west west-1:9092")
     static final class RunLoad extends InFolder {
         @Mixin
         Pair pair;

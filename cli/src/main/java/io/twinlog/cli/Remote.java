@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
-
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -40,7 +39,9 @@ public final class Remote implements AutoCloseable {
 
     Remote(List<String> bootstrap, @Nullable Path commandConfig) {
         this.bootstrap = bootstrap;
-        this.settings = commandConfig == null ? Map.of() : SettingsFile.checked(commandConfig, SettingsFile.kafkaClientNames(), key -> true);
+        this.settings = commandConfig == null
+                ? Map.of()
+                : SettingsFile.checked(commandConfig, SettingsFile.kafkaClientNames(), key -> true);
         this.connections = new Connections(Dialer.of(() -> settings));
         this.client = new ClusterClient(connections, bootstrap, null);
     }
@@ -136,8 +137,7 @@ public final class Remote implements AutoCloseable {
 
     private static Object hello(KafkaConnection connection) {
         try {
-            return connection.call(
-                    new ApiVersionsRequest.Builder(), GREETING_LIMIT);
+            return connection.call(new ApiVersionsRequest.Builder(), GREETING_LIMIT);
         } catch (KafkaException | BufferUnderflowException notKafka) {
             throw new NoAnswer(connection.endpoint() + " answered in another protocol");
         }

@@ -66,9 +66,13 @@ final class SandboxUpCommand extends BaseCommand {
     @Option(names = "--combined", description = "Run the controllers inside the first brokers.")
     boolean combined;
 
+    @Option(names = "--light", description = "Start with half the CPU, at some cost in throughput.")
+    boolean light;
+
     @Override
     protected void run() {
         settings.forEach(options::setting);
+        options.fullSpeed(!light);
         when(noLink, SandboxOptions::withoutLink);
         when(noAgent, SandboxOptions::withoutAgent);
         when(sameNodeIds, SandboxOptions::sameNodeIds);

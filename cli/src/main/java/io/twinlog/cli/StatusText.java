@@ -61,8 +61,10 @@ final class StatusText {
                         Text.number(status.lagRecords()),
                         Text.count(status.partitions(), "partition"),
                         Text.count(status.topics(), "topic")));
-        text.append("  Recovery point age: %s.  Records at risk in a failover: %s.\n".formatted(
-Text.time(status.figures().get("recovery_point_age_ms")), Text.number(status.figures().get("records_at_risk"))));
+        text.append("  Recovery point age: %s.  Records at risk in a failover: %s.\n"
+                .formatted(
+                        Text.time(status.figures().get("recovery_point_age_ms")),
+                        Text.number(status.figures().get("records_at_risk"))));
         return text.toString();
     }
 
@@ -73,7 +75,9 @@ Text.time(status.figures().get("recovery_point_age_ms")), Text.number(status.fig
                         .limit(limit)
                         .map(problem -> "  %s %s\n          %s\n"
                                 .formatted(
-                                        problem.blocking() ? "PROBLEM" : "warning", oneLine(problem.text()), problem.remedy()))
+                                        problem.blocking() ? "PROBLEM" : "warning",
+                                        oneLine(problem.text()),
+                                        problem.remedy()))
                         .collect(joining())
                 + (problems.size() > limit
                         ? "  and %d more (%s)\n".formatted(problems.size() - limit, whereTheRestIs)
@@ -89,12 +93,14 @@ Text.time(status.figures().get("recovery_point_age_ms")), Text.number(status.fig
         StringBuilder text = new StringBuilder();
         for (int i = 0; i < syncs.size(); i += SYNCS_A_LINE) {
             text.append(syncs.subList(i, Math.min(i + SYNCS_A_LINE, syncs.size())).stream()
-                    .map(sync -> sync.kind() + " " + (sync.successAgeMs() == null ? "never" : Text.time(sync.successAgeMs())))
+                    .map(sync -> sync.kind() + " "
+                            + (sync.successAgeMs() == null ? "never" : Text.time(sync.successAgeMs())))
                     .collect(joining(", ", i == 0 ? "  Since last success: " : " ".repeat(22), "\n")));
         }
         syncs.stream()
                 .filter(sync -> sync.lastError() != null)
-                .forEach(sync -> text.append("  Last error of %s: %s\n".formatted(sync.kind(), oneLine(sync.lastError()))));
+                .forEach(sync ->
+                        text.append("  Last error of %s: %s\n".formatted(sync.kind(), oneLine(sync.lastError()))));
         return text.toString();
     }
 

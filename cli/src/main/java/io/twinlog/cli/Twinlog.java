@@ -79,9 +79,9 @@ public final class Twinlog {
                 ? "see '" + command.getCommandSpec().qualifiedName() + " --help'."
                 : "did you mean '" + similar.get(0) + "'?";
         String sentence = failure.getCause() instanceof Refusal refusal
-? Futures.message(refusal)
-: failure.getMessage() + "; " + next;
-return fail(command, List.of(arguments), sentence, WRONG_USAGE);
+                ? Futures.message(refusal)
+                : failure.getMessage() + "; " + next;
+        return fail(command, List.of(arguments), sentence, WRONG_USAGE);
     }
 
     private static String explain(Throwable failure) {

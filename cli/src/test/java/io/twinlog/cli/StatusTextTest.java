@@ -1,24 +1,27 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.report.LinkStatus;
-import java.util.List;
-import java.util.Map;
-import io.twinlog.core.report.PartitionLag;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.report.Problem;
-import java.util.stream.Stream;
-import io.twinlog.core.report.SyncHealth;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.report.PartitionLag;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.SyncHealth;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class StatusTextTest {
     @Test
     void fitsOneScreenAtTwelveThousandPartitions() {
-        List<PartitionLag> lags = IntStream.range(0, 12_000).mapToObj(i -> new PartitionLag("orders", i, 12_000L - i, 40L)).toList();
-        List<Problem> problems = IntStream.range(0, 50).mapToObj(i -> new Problem("code", i == 49, "Problem " + i + ".", "Mend it.")).toList();
+        List<PartitionLag> lags = IntStream.range(0, 12_000)
+                .mapToObj(i -> new PartitionLag("orders", i, 12_000L - i, 40L))
+                .toList();
+        List<Problem> problems = IntStream.range(0, 50)
+                .mapToObj(i -> new Problem("code", i == 49, "Problem " + i + ".", "Mend it."))
+                .toList();
 
         String text = StatusText.of(status(1L, lags, problems));
 
@@ -41,7 +44,26 @@ class StatusTextTest {
     }
 
     private static LinkStatus status(Long lag, List<PartitionLag> lags, List<Problem> problems) {
-        List<SyncHealth> syncs = Stream.of("mirror", "groups", "topics", "access", "witness", "peer", "point").map(kind -> new SyncHealth(kind, 20L, null)).toList();
-        return new LinkStatus("main", "w", "e", "standby", Phase.FOLLOWING, 1, true, false, "writer", null, lag, 1, lags.size(), lags, Map.of(), syncs, problems);
+        List<SyncHealth> syncs = Stream.of("mirror", "groups", "topics", "access", "witness", "peer", "point")
+                .map(kind -> new SyncHealth(kind, 20L, null))
+                .toList();
+        return new LinkStatus(
+                "main",
+                "w",
+                "e",
+                "standby",
+                Phase.FOLLOWING,
+                1,
+                true,
+                false,
+                "writer",
+                null,
+                lag,
+                1,
+                lags.size(),
+                lags,
+                Map.of(),
+                syncs,
+                problems);
     }
 }

@@ -1,21 +1,18 @@
 package io.twinlog.cli;
 
-import java.io.PrintWriter;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.StringWriter;
+import io.twinlog.core.store.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import io.twinlog.core.store.Json;
 import org.junit.jupiter.api.Test;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +38,10 @@ class UsageTest {
         Run run = run(command.split(" "));
 
         assertThat(run.status).isEqualTo(2);
-        assertThat(run.err).contains(expected).doesNotContain("Exception", "Refusal", ".;").hasLineCount(1);
+        assertThat(run.err)
+                .contains(expected)
+                .doesNotContain("Exception", "Refusal", ".;")
+                .hasLineCount(1);
         assertThat(run.out).isEmpty();
     }
 
@@ -55,7 +55,9 @@ class UsageTest {
         Run run = run("failover", "--json", "--bootstrap-server", address);
 
         assertThat(run.status).isEqualTo(1);
-        assertThat(run.err).contains("nothing listens at " + address, "check the address").hasLineCount(1);
+        assertThat(run.err)
+                .contains("nothing listens at " + address, "check the address")
+                .hasLineCount(1);
         assertThat(Json.TEXT.readTree(run.out).get("error").asText()).isEqualTo(run.err.strip());
     }
 
@@ -71,27 +73,40 @@ class UsageTest {
     @Test
     void everyCommandTakesJsonAndIsInTheManual() throws IOException {
         StringBuilder manual = new StringBuilder();
-try (var pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
-for (Path page : pages) {
-manual.append(Files.readString(page));
-}
-}
-List<CommandSpec> commands = leaves(Twinlog.commandLine()).map(CommandLine::getCommandSpec).toList();
+        try (var pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
+            for (Path page : pages) {
+                manual.append(Files.readString(page));
+            }
+        }
+        List<CommandSpec> commands =
+                leaves(Twinlog.commandLine()).map(CommandLine::getCommandSpec).toList();
 
-assertThat(commands).isNotEmpty().allMatch(command -> command.findOption("--json") != null);
-assertThat(commands.stream().map(command -> command.qualifiedName().replace("twinlog ", "")).filter(name -> !manual.toString().contains(name))).as("commands that docs/ does not mention").isEmpty();
+        assertThat(commands).isNotEmpty().allMatch(command -> command.findOption("--json") != null);
+        assertThat(commands.stream()
+                        .map(command -> command.qualifiedName().replace("twinlog ", ""))
+                        .filter(name -> !manual.toString().contains(name)))
+                .as("commands that docs/ does not mention")
+                .isEmpty();
     }
 
     @Test
     void everyExampleInTheHelpParses() {
         List<String> examples = leaves(Twinlog.commandLine())
-                .flatMap(command -> String.join("\n", command.getCommandSpec().usageMessage().footer()).replace("\\\n", " ").lines())
+                .flatMap(command -> String.join(
+                                "\n", command.getCommandSpec().usageMessage().footer())
+                        .replace("\\\n", " ")
+                        .lines())
                 .map(line -> line.replaceAll(" [>|#] .*", "").strip())
                 .filter(line -> line.startsWith("twinlog "))
                 .toList();
 
-        assertThat(examples).hasSizeGreaterThan(20).allSatisfy(example -> assertThat(
-                Twinlog.commandLine().parseArgs(example.substring("twinlog ".length()).split(" +")).hasSubcommand()).isTrue());
+        assertThat(examples)
+                .hasSizeGreaterThan(20)
+                .allSatisfy(example -> assertThat(Twinlog.commandLine()
+                                .parseArgs(
+                                        example.substring("twinlog ".length()).split(" +"))
+                                .hasSubcommand())
+                        .isTrue());
     }
 
     private static Stream<CommandLine> leaves(CommandLine command) {
@@ -103,7 +118,10 @@ assertThat(commands.stream().map(command -> command.qualifiedName().replace("twi
     private static Run run(String... arguments) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
-        int status = Twinlog.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments);
+        int status = Twinlog.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(arguments);
         return new Run(status, out.toString(), err.toString());
     }
 }

@@ -1,17 +1,5 @@
 package io.twinlog.ops;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,8 +10,18 @@ import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -33,6 +31,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +46,9 @@ class CommandsIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutAgent().setting("log.cleaner.backoff.ms", "200"));
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().brokers(1).combined().withoutAgent().setting("log.cleaner.backoff.ms", "200"));
     }
 
     @AfterAll
@@ -75,10 +76,14 @@ class CommandsIT {
         String witness = sandbox.witnessUrl();
         String notKafka = URI.create(witness).getAuthority();
 
-        assertRefused(CommandRun.of(sandbox.release(), List.of("status", "--json", "--bootstrap-server", notKafka)), notKafka, "check the address");
+        assertRefused(
+                CommandRun.of(sandbox.release(), List.of("status", "--json", "--bootstrap-server", notKafka)),
+                notKafka,
+                "check the address");
         assertRefused(create(notKafka, witness), notKafka, "check the addresses");
         assertRefused(create(sandbox.east().direct(), witness), "this same cluster");
-        assertRefused(create(standby, "http://" + sandbox.west().direct()), "cannot reach a witness", "twinlog witness");
+        assertRefused(
+                create(standby, "http://" + sandbox.west().direct()), "cannot reach a witness", "twinlog witness");
         assertRefused(create(standby, notKafka), "http");
         assertRefused(create(standby, witness, "--topics", "*orders"), "'*orders' is not a regular expression");
         assertRefused(sandbox.run(WEST, "failover"), "no link", "twinlog link create");
@@ -106,15 +111,22 @@ class CommandsIT {
     @Order(4)
     void verifyHoldsUnderTrafficAndCompaction() throws Exception {
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
-            Map<String, String> eager = Map.of("cleanup.policy", "compact", "segment.ms", "300", "min.cleanable.dirty.ratio", "0.01");
-            admin.createTopics(List.of(new NewTopic("plain", 2, (short) 1), new NewTopic("keyed", 4, (short) 1).configs(eager))).all().get();
+            Map<String, String> eager =
+                    Map.of("cleanup.policy", "compact", "segment.ms", "300", "min.cleanable.dirty.ratio", "0.01");
+            admin.createTopics(List.of(
+                            new NewTopic("plain", 2, (short) 1), new NewTopic("keyed", 4, (short) 1).configs(eager)))
+                    .all()
+                    .get();
         }
         AtomicBoolean running = new AtomicBoolean(true);
         CompletableFuture<Void> traffic = CompletableFuture.runAsync(() -> write(running::get));
         try {
             // Until a run has met records that only one side's cleaner had removed.
             await().atMost(Duration.ofMinutes(2))
-                    .until(() -> sandbox.twinlog(WEST, "verify").get("compacted_records").asLong() > 0);
+                    .until(() -> sandbox.twinlog(WEST, "verify")
+                                    .get("compacted_records")
+                                    .asLong()
+                            > 0);
         } finally {
             running.set(false);
             traffic.get();
@@ -125,7 +137,8 @@ class CommandsIT {
     @Test
     @Order(5)
     void verifyDoesNotCompareTheWriterWithItself() {
-        List<String> following = List.of("verify", "--json", "--bootstrap-server", sandbox.west().clients());
+        List<String> following =
+                List.of("verify", "--json", "--bootstrap-server", sandbox.west().clients());
 
         assertRefused(CommandRun.of(sandbox.release(), following), "direct listener");
     }
@@ -134,7 +147,8 @@ class CommandsIT {
     @Order(6)
     void verifyFindsOneChangedByteAndACopyThatStandsStill() throws IOException {
         Node broker = sandbox.west().brokers().get(0);
-        try (var log = new RandomAccessFile(Path.of(broker.logDir(), "plain-0", "00000000000000000000.log").toFile(), "rw")) {
+        try (var log = new RandomAccessFile(
+                Path.of(broker.logDir(), "plain-0", "00000000000000000000.log").toFile(), "rw")) {
             log.seek(40);
             log.write(0x7f);
         }
@@ -159,7 +173,8 @@ class CommandsIT {
         sandbox.pause(EAST);
 
         assertRefused(sandbox.run(EAST, "status"), sandbox.east().direct(), "did not answer in time");
-        await().atMost(Duration.ofMinutes(1)).until(() -> sandbox.twinlog(WEST, "status").get("lag_records").isNull());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> sandbox.twinlog(WEST, "status").get("lag_records").isNull());
     }
 
     private static void write(BooleanSupplier goOn) {
@@ -185,14 +200,22 @@ class CommandsIT {
     }
 
     private static void assertNoLink() {
-        assertThat(List.of(EAST, WEST)).allSatisfy(cluster -> assertThat(sandbox.twinlog(cluster, "link", "list").get("links")).isEmpty());
+        assertThat(List.of(EAST, WEST))
+                .allSatisfy(cluster -> assertThat(
+                                sandbox.twinlog(cluster, "link", "list").get("links"))
+                        .isEmpty());
     }
 
     /** One sentence, with a cause and a next step. */
     private static void assertRefused(CommandRun run, String... words) {
         System.out.print(run.stderr());
         assertThat(run.exitCode()).as(run.toString()).isEqualTo(1);
-        assertThat(run.stderr()).hasLineCount(1).contains(words).contains("; ").endsWith(".\n").doesNotContain("Exception");
+        assertThat(run.stderr())
+                .hasLineCount(1)
+                .contains(words)
+                .contains("; ")
+                .endsWith(".\n")
+                .doesNotContain("Exception");
         assertThat(run.json().get("error").asText()).isEqualTo(run.stderr().strip());
     }
 }

@@ -1,16 +1,5 @@
 package io.twinlog.ops;
 
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
@@ -20,9 +9,18 @@ import static org.awaitility.Awaitility.await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.witness.WitnessServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -30,6 +28,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,8 +53,11 @@ class RunbooksIT {
             sandbox = up;
             environment.put("EAST", sandbox.east().direct());
             environment.put("WEST", sandbox.west().direct());
-            try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
-                admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 3))).all().get();
+            try (Admin admin =
+                    Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+                admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 3)))
+                        .all()
+                        .get();
             }
             switchover();
             failoverAndFailback();
@@ -94,7 +96,8 @@ class RunbooksIT {
     private void lostWitness() throws Exception {
         sandbox.kill(WITNESS);
         InetSocketAddress address;
-        try (WitnessServer witness = WitnessServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Map::of)) {
+        try (WitnessServer witness =
+                WitnessServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Map::of)) {
             address = witness.address();
             environment.put("NEW_WITNESS", witness.url());
             assertThat(run("Lost witness")).contains(witness.url());
@@ -119,8 +122,10 @@ class RunbooksIT {
 
     private void readManual() throws IOException {
         for (String section : Files.readString(ROOT.resolve("docs/runbooks.md")).split("\n## ")) {
-            COMMANDS.matcher(section).results().forEach(block ->
-                    notYetRun.merge(section.substring(0, section.indexOf('\n')), block.group(1), String::concat));
+            COMMANDS.matcher(section)
+                    .results()
+                    .forEach(block -> notYetRun.merge(
+                            section.substring(0, section.indexOf('\n')), block.group(1), String::concat));
         }
     }
 
@@ -166,7 +171,8 @@ class RunbooksIT {
 
     /** Returns the last record's offset. */
     private long write(String cluster, int records) throws Exception {
-        Map<String, Object> settings = sandbox.clientSettings(sandbox.cluster(cluster).direct());
+        Map<String, Object> settings =
+                sandbox.clientSettings(sandbox.cluster(cluster).direct());
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             Future<RecordMetadata> last = null;
             for (int i = 0; i < records; i++) {

@@ -1,20 +1,18 @@
 package io.twinlog.cli.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.cli.verify.Comparison.Range;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.twinlog.cli.verify.Comparison.Range;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.common.TopicPartition;
@@ -25,6 +23,7 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.junit.jupiter.api.Test;
 
 class ComparisonTest {
     private static final long PRODUCER = 7;
@@ -77,8 +76,8 @@ class ComparisonTest {
 
     @Test
     void compactionIsNoExcuseForLosingAKeysLastValue() {
-        Comparison comparison = compare(
-                true, List.of(batch(0, "a=1", "b=1"), batch(2, "a=2")), List.of(batch(2, "a=2")));
+        Comparison comparison =
+                compare(true, List.of(batch(0, "a=1", "b=1"), batch(2, "a=2")), List.of(batch(2, "a=2")));
 
         assertThat(comparison.difference()).extracting(Difference::offset).isEqualTo(1L);
     }
@@ -87,8 +86,12 @@ class ComparisonTest {
     void aValueWhoseTombstoneWasCleanedElsewhereIsExcusedOnlyByThatTombstone() {
         List<MemoryRecords> cleaned = List.of(batch(2, "z=1"));
 
-        assertThat(compare(true, List.of(batch(0, "a=1", "a="), batch(2, "z=1")), cleaned).difference()).isNull();
-        assertThat(compare(true, List.of(batch(0, "a=1", null), batch(2, "z=1")), cleaned).difference()).isNotNull();
+        assertThat(compare(true, List.of(batch(0, "a=1", "a="), batch(2, "z=1")), cleaned)
+                        .difference())
+                .isNull();
+        assertThat(compare(true, List.of(batch(0, "a=1", null), batch(2, "z=1")), cleaned)
+                        .difference())
+                .isNotNull();
     }
 
     @Test
@@ -97,8 +100,10 @@ class ComparisonTest {
         MemoryRecords abort = marker(1, ControlRecordType.ABORT);
         MemoryRecords commit = marker(1, ControlRecordType.COMMIT);
 
-        assertThat(compare(true, List.of(data, abort), List.of(abort)).difference()).isNull();
-        assertThat(compare(true, List.of(data, commit), List.of(commit)).difference()).isNotNull();
+        assertThat(compare(true, List.of(data, abort), List.of(abort)).difference())
+                .isNull();
+        assertThat(compare(true, List.of(data, commit), List.of(commit)).difference())
+                .isNotNull();
     }
 
     @Test
@@ -106,16 +111,21 @@ class ComparisonTest {
         MemoryRecords damaged = batch(0, "a=1");
         damaged.buffer().put(damaged.sizeInBytes() - 2, (byte) 'x');
 
-        assertThat(compare(true, List.of(batch(0, "a=1")), List.of(damaged)).difference().reason())
+        assertThat(compare(true, List.of(batch(0, "a=1")), List.of(damaged))
+                        .difference()
+                        .reason())
                 .isEqualTo("the batch is corrupt on the other cluster");
     }
 
     @Property(tries = 300, seed = "1")
     void copiesCompactedToAnyTwoPointsMatch(@ForAll long seed) {
         Random random = new Random(seed);
-        List<String> records = random.ints(60, 0, 8).mapToObj(key -> key + "=" + random.nextInt()).toList();
+        List<String> records = random.ints(60, 0, 8)
+                .mapToObj(key -> key + "=" + random.nextInt())
+                .toList();
 
-        Comparison comparison = compare(true, compactedTo(random.nextInt(60), records), compactedTo(random.nextInt(60), records));
+        Comparison comparison =
+                compare(true, compactedTo(random.nextInt(60), records), compactedTo(random.nextInt(60), records));
 
         assertThat(comparison.difference()).isNull();
         assertThat(comparison.offsets).isEqualTo(60);
@@ -144,7 +154,8 @@ class ComparisonTest {
             comparison.bound(range(here), range(there));
             boolean moved = true;
             while (moved && comparison.wantsRecords()) {
-                moved = comparison.compare(fetch(here, comparison.position(), 2), fetch(there, comparison.position(), 3));
+                moved = comparison.compare(
+                        fetch(here, comparison.position(), 2), fetch(there, comparison.position(), 3));
             }
         }
         if (!comparison.done()) {
@@ -159,7 +170,10 @@ class ComparisonTest {
 
     private static MemoryRecords fetch(List<MemoryRecords> log, long from, int batches) {
         ByteBuffer buffer = ByteBuffer.allocate(4096);
-        log.stream().filter(batch -> batch.firstBatch().lastOffset() >= from).limit(batches).forEach(batch -> buffer.put(batch.buffer()));
+        log.stream()
+                .filter(batch -> batch.firstBatch().lastOffset() >= from)
+                .limit(batches)
+                .forEach(batch -> buffer.put(batch.buffer()));
         return MemoryRecords.readableRecords(buffer.flip());
     }
 
@@ -169,12 +183,23 @@ class ComparisonTest {
 
     /** Each record is key=value, with no value for a tombstone, or null where compaction has left a hole. */
     private static MemoryRecords batch(boolean transactional, long baseOffset, String... records) {
-        MemoryRecordsBuilder builder = MemoryRecords.builder(ByteBuffer.allocate(512), RecordBatch.CURRENT_MAGIC_VALUE,
-                Compression.NONE, TimestampType.CREATE_TIME, baseOffset, -1, PRODUCER, (short) 0, (int) baseOffset, transactional, 1);
+        MemoryRecordsBuilder builder = MemoryRecords.builder(
+                ByteBuffer.allocate(512),
+                RecordBatch.CURRENT_MAGIC_VALUE,
+                Compression.NONE,
+                TimestampType.CREATE_TIME,
+                baseOffset,
+                -1,
+                PRODUCER,
+                (short) 0,
+                (int) baseOffset,
+                transactional,
+                1);
         for (int i = 0; i < records.length; i++) {
             if (records[i] != null) {
                 String[] parts = records[i].split("=");
-                builder.appendWithOffset(baseOffset + i, baseOffset + i, bytes(parts[0]), parts.length > 1 ? bytes(parts[1]) : null);
+                builder.appendWithOffset(
+                        baseOffset + i, baseOffset + i, bytes(parts[0]), parts.length > 1 ? bytes(parts[1]) : null);
             }
         }
         builder.overrideLastOffset(baseOffset + records.length - 1);
@@ -182,7 +207,8 @@ class ComparisonTest {
     }
 
     private static MemoryRecords marker(long offset, ControlRecordType type) {
-        return MemoryRecords.withEndTransactionMarker(offset, 0, 1, PRODUCER, (short) 0, new EndTransactionMarker(type, 0));
+        return MemoryRecords.withEndTransactionMarker(
+                offset, 0, 1, PRODUCER, (short) 0, new EndTransactionMarker(type, 0));
     }
 
     private static byte[] bytes(String text) {

@@ -95,6 +95,7 @@ final class Launcher {
     long launchKafka(Node node) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.add("-Xmx" + options.heap);
+        arguments.add("-XX:TieredStopAtLevel=" + (options.fullSpeed ? 4 : 1));
         if (Files.exists(agentSettings(node))) {
             arguments.add("-javaagent:" + release.agentJar() + "=" + agentSettings(node));
         }

@@ -24,6 +24,7 @@ public final class SandboxOptions {
     boolean sameNodeIds;
     boolean combined;
     boolean detached;
+    boolean fullSpeed;
     final Map<String, String> settings = new TreeMap<>();
     final Map<String, Map<String, String>> clusterSettings = new TreeMap<>();
     final Map<String, String> agentSettings = new TreeMap<>();
@@ -94,6 +95,12 @@ public final class SandboxOptions {
     /** Runs the controllers inside the first brokers. */
     public SandboxOptions combined() {
         combined = true;
+        return this;
+    }
+
+    /** Lets the nodes use the JVM's optimizing compiler, as measurements need. It doubles the CPU that starting takes. */
+    public SandboxOptions fullSpeed(boolean wanted) {
+        fullSpeed = wanted;
         return this;
     }
 

@@ -1,24 +1,23 @@
 package io.twinlog.lab.sandbox.relay;
 
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import java.io.UncheckedIOException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
@@ -70,7 +69,8 @@ class RelayTest {
         });
 
         callee.setSoTimeout(PATIENCE_MS);
-        assertThat(Arrays.mismatch(callee.getInputStream().readAllBytes(), sent)).isEqualTo(-1);
+        assertThat(Arrays.mismatch(callee.getInputStream().readAllBytes(), sent))
+                .isEqualTo(-1);
     }
 
     @Test
@@ -114,7 +114,8 @@ class RelayTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void anIsolatedNodeCannotCallOutThoughItsNeighbourCan() throws IOException {
-        change(() -> conditions.isolateNode("east/102", ProcessHandle.current().parent().orElseThrow().pid()));
+        change(() -> conditions.isolateNode(
+                "east/102", ProcessHandle.current().parent().orElseThrow().pid()));
         caller.getOutputStream().write(1);
         assertThat(next(callee)).isEqualTo(1);
 
