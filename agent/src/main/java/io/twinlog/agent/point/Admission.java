@@ -2,31 +2,58 @@ package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides, at its coordinator, whether a transaction may take in more partitions. */
+/**
+ * Decides, at its coordinator, whether a transaction may take in more. One that spans links, or a link and unlinked
+ * topics, is refused, since no flip could keep it whole.
+ */
 final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final String UNLINKED = "no link";
 
+    /** From a group's coordinator, since Kafka does not tell a transaction's whose offsets it commits. */
+    record AdmitOffsets(String transactionalId, Set<String> owners) implements Call<Admitted> {}
+
+    record Admitted(boolean allowed) {}
+
     private final Broker broker;
     private final Coordinator coordinator;
+    /** Who owns the offsets of each open transaction that has committed some. */
+    private final Map<String, Set<String>> offsetOwners = new ConcurrentHashMap<>();
 
     Admission(Broker broker, Coordinator coordinator) {
         this.broker = broker;
         this.coordinator = coordinator;
+        broker.calls().serve(AdmitOffsets.class, Access.NODE, (call, caller) -> admit(call));
+        broker.threads()
+                .repeat(
+                        "admission",
+                        Duration.ofSeconds(1),
+                        () -> offsetOwners.keySet().removeIf(id -> coordinator.find(id) == null));
+    }
+
+    static String owner(@Nullable Link link) {
+        return link == null ? UNLINKED : "link " + link.name();
     }
 
     Errors check(String transactionalId, Set<TopicPartition> added) {
@@ -36,22 +63,54 @@ final class Admission {
         if (known == null) {
             return Errors.NONE;
         }
-        TransactionMetadata transaction = known.transactionMetadata();
-        List<TopicPartition> present = transaction.inLock(() -> transaction.state() == TransactionState.ONGOING
-                ? List.copyOf(transaction.topicPartitions())
-                : List.of());
-        Set<String> owners = owners(view, added);
-        owners.addAll(owners(view, present));
-        if (owners.size() > 1) {
-            LOG.warn(
-                    "Refused to add {} to transaction {}, which would then span {}; put all of its topics in one link.",
-                    added,
-                    transactionalId,
-                    String.join(" and ", owners));
+        List<TopicPartition> present = openPartitions(known.transactionMetadata());
+        if (!isWhole(transactionalId, present, owners(added))) {
             return Errors.POLICY_VIOLATION;
         }
         // Every client retries this error, so the transaction begins on whichever cluster writes next.
         return present.isEmpty() && isSwitchingOver(view, added) ? Errors.CONCURRENT_TRANSACTIONS : Errors.NONE;
+    }
+
+    /** The next transaction may commit offsets before this one's markers have landed, so these are forgotten now. */
+    void transitioned(TransactionMetadata transaction) {
+        TransactionState state = transaction.state();
+        if (state != TransactionState.ONGOING
+                && state != TransactionState.COMPLETE_COMMIT
+                && state != TransactionState.COMPLETE_ABORT) {
+            offsetOwners.remove(transaction.transactionalId());
+        }
+    }
+
+    private Admitted admit(AdmitOffsets call) {
+        CoordinatorEpochAndTxnMetadata known = coordinator.find(call.transactionalId());
+        // Kafka's own check answers for an ID that is unknown, or not this broker's.
+        if (known == null) {
+            return new Admitted(true);
+        }
+        boolean whole = isWhole(call.transactionalId(), openPartitions(known.transactionMetadata()), call.owners());
+        if (whole) {
+            offsetOwners.put(call.transactionalId(), call.owners());
+        }
+        return new Admitted(whole);
+    }
+
+    private boolean isWhole(String transactionalId, List<TopicPartition> present, Set<String> added) {
+        Set<String> owners = owners(present);
+        owners.addAll(added);
+        owners.addAll(offsetOwners.getOrDefault(transactionalId, Set.of()));
+        if (owners.size() > 1) {
+            LOG.warn(
+                    "Refused transaction {}, which would span {}; put its topics and its group in one link.",
+                    transactionalId,
+                    String.join(" and ", owners));
+        }
+        return owners.size() <= 1;
+    }
+
+    private static List<TopicPartition> openPartitions(TransactionMetadata transaction) {
+        return transaction.inLock(() -> transaction.state() == TransactionState.ONGOING
+                ? List.copyOf(transaction.topicPartitions())
+                : List.of());
     }
 
     private static boolean isSwitchingOver(LinkView view, Set<TopicPartition> partitions) {
@@ -61,14 +120,11 @@ final class Admission {
                                 .contains(link.spec().id()));
     }
 
-    private static Set<String> owners(LinkView view, Collection<TopicPartition> partitions) {
-        Set<String> owners = new TreeSet<>();
-        for (TopicPartition partition : partitions) {
-            if (!Coordinator.isOffsets(partition)) {
-                Link link = view.linkOfTopic(partition.topic());
-                owners.add(link == null ? UNLINKED : "link " + link.name());
-            }
-        }
-        return owners;
+    private Set<String> owners(Collection<TopicPartition> partitions) {
+        LinkView view = broker.view();
+        return partitions.stream()
+                .filter(partition -> !Coordinator.isOffsets(partition))
+                .map(partition -> owner(view.linkOfTopic(partition.topic())))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -52,6 +52,7 @@ public final class PointHooks {
         Parts now = parts;
         if (now != null) {
             now.markers().transitioned(transaction);
+            now.admission().transitioned(transaction);
         }
     }
 

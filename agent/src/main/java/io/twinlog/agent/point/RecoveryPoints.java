@@ -22,6 +22,7 @@ public final class RecoveryPoints implements Component {
         new CoordinatorCalls(broker, coordinator, markers).serve();
         new LeaderCalls(broker).serve();
         new MarkerFence(broker).install();
+        new OffsetAdmission(broker).install();
         broker.provide(Coverage.class, coverage);
         PointHooks.install(markers, new Admission(broker, coordinator), new ReaderHold(coverage));
     }

@@ -1,0 +1,224 @@
+package io.twinlog.transactions;
+
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One pair of clusters through a failover and back. East uses Kafka's new transaction protocol, and west the old. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class WholeTransactionsIT {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+
+    @SuppressWarnings("NullAway.Init")
+    private Sandbox sandbox;
+
+    @BeforeAll
+    void start(@TempDir Path dir) throws Exception {
+        sandbox = Sandbox.up(dir, new SandboxOptions().rttMs(20).withoutLink());
+        try (Admin admin = admin(WEST)) {
+            FeatureUpdate old = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+            admin.updateFeatures(Map.of("transaction.version", old), new UpdateFeaturesOptions())
+                    .all()
+                    .get();
+        }
+        sandbox.link("--exclude-topics", "local.*");
+    }
+
+    @AfterAll
+    void stop() {
+        sandbox.close();
+    }
+
+    @Test
+    @Order(1)
+    void refusesATransactionThatSpansALinkAndAnUnlinkedTopic() throws Exception {
+        Crash.createTopic(sandbox, EAST, new NewTopic("linked", 1, (short) 3));
+        Crash.createTopic(sandbox, EAST, new NewTopic("local", 1, (short) 3));
+        try (KafkaProducer<String, String> producer = Transfers.producer(sandbox, EAST, "spanning")) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("linked", "a", "a")).get();
+
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("local", "a", "a"))
+                            .get())
+                    .hasCauseInstanceOf(PolicyViolationException.class);
+
+            producer.abortTransaction();
+            for (String topic : List.of("local", "linked")) {
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>(topic, "b", "b"));
+                producer.sendOffsetsToTransaction(offsetOf(topic), group());
+                producer.commitTransaction();
+            }
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("linked", "c", "c")).get();
+
+            assertThatThrownBy(() -> producer.sendOffsetsToTransaction(offsetOf("local"), group()))
+                    .hasStackTraceContaining("policy");
+        }
+        try (KafkaProducer<String, String> successor = Transfers.producer(sandbox, EAST, "spanning")) {
+            successor.initTransactions();
+        }
+        try (Reader standby = new Reader(sandbox, WEST, "linked", READ_COMMITTED)) {
+            Await.until(
+                    LIMIT, () -> standby.toEnd().seen().contains("b"), () -> "The commit did not reach the standby.");
+            assertThat(standby.seen()).containsExactly("b");
+        }
+    }
+
+    @Test
+    @Order(2)
+    void anOfflinePartitionThatNoTransactionUsesHoldsUpNothing() throws Exception {
+        Crash.createTopic(sandbox, EAST, new NewTopic("busy", 6, (short) 3));
+        Node doomed = sandbox.east().brokers().get(0);
+        Crash.createTopic(sandbox, EAST, new NewTopic("fragile", Map.of(0, List.of(doomed.id()))));
+        try (Transfers transfers = new Transfers(sandbox, EAST, "busy", 6, 4);
+                Reader standby = new Reader(sandbox, WEST, "busy", READ_COMMITTED)) {
+            transfers.awaitMore(20);
+
+            // It is also the driver and a coordinator, so nothing that it knew can be relied on.
+            sandbox.kill(doomed.name());
+            transfers.awaitMore(200);
+
+            standby.await(transfers.acknowledged());
+        } finally {
+            sandbox.start(doomed.name());
+        }
+    }
+
+    @Test
+    @Order(3)
+    void aFailoverKeepsEachTransactionWholeAndAllThatReadersSaw() throws Exception {
+        failOverAfterACrash(EAST, "new-protocol");
+    }
+
+    @Test
+    @Order(4)
+    void theOldWritersCoordinatorsWriteNoMarkers() throws Exception {
+        sandbox.start(EAST);
+
+        sandbox.twinlog(EAST, "rejoin");
+
+        try (Admin admin = admin(EAST);
+                Reader east = Crash.readSettled(sandbox, EAST, "new-protocol");
+                Reader west = Crash.readSettled(sandbox, WEST, "new-protocol")) {
+            assertThat(east.endOffsets()).isEqualTo(west.endOffsets());
+            assertThat(east.seen()).isEqualTo(west.seen());
+            assertThat(admin.listTransactions().all().get())
+                    .noneMatch(listed -> listed.state().name().matches("ONGOING|PREPARE.*"));
+        }
+    }
+
+    @Test
+    @Order(5)
+    void theSameHoldsForTheOldProtocol() throws Exception {
+        failOverAfterACrash(WEST, "old-protocol");
+    }
+
+    @Test
+    @Order(6)
+    void aSwitchoverKeepsEveryCommitAndAbortsWhatStaysOpen() throws Exception {
+        sandbox.start(WEST);
+        sandbox.twinlog(WEST, "rejoin");
+        try (Transfers transfers = new Transfers(sandbox, EAST, "busy", 6, 8)) {
+            KafkaProducer<String, String> idler = Transfers.producer(sandbox, EAST, "idler");
+            idler.initTransactions();
+            idler.beginTransaction();
+            idler.send(new ProducerRecord<>("busy", "open", "open")).get();
+            transfers.awaitMore(100);
+
+            sandbox.twinlog(WEST, "switchover");
+
+            idler.close(Duration.ZERO);
+            try (Reader after = Crash.readSettled(sandbox, WEST, "busy")) {
+                assertThat(after.torn()).isEmpty();
+                assertThat(after.seen()).containsAll(transfers.acknowledged()).doesNotContain("open");
+            }
+        }
+    }
+
+    private void failOverAfterACrash(String writer, String topic) throws Exception {
+        String standby = Sandbox.other(writer);
+        sandbox.awaitPromotable(standby);
+        Crash crash = Crash.of(sandbox, writer, topic);
+        // A restarted broker has to find the uncovered markers in its logs.
+        String restarted = sandbox.cluster(standby).brokers().get(1).name();
+        sandbox.stop(restarted);
+        sandbox.start(restarted);
+        try (Reader committed = new Reader(sandbox, standby, topic, READ_COMMITTED);
+                Reader uncommitted = new Reader(sandbox, standby, topic, READ_UNCOMMITTED)) {
+            committed.toEnd();
+            uncommitted.toEnd();
+            assertThat(sandbox.twinlog(standby, "status")
+                            .path("figures")
+                            .path("records_at_risk")
+                            .asLong())
+                    .isPositive();
+
+            JsonNode report = sandbox.twinlog(standby, "failover");
+
+            try (Reader after = Crash.readSettled(sandbox, standby, topic)) {
+                assertThat(after.torn()).isEmpty();
+                assertThat(after.seen())
+                        .containsAll(crash.settled())
+                        .containsAll(committed.seen())
+                        .doesNotContainAnyElementsOf(crash.late())
+                        .doesNotContainAnyElementsOf(crash.aborted());
+            }
+            assertThat(report.path("aborted_transactions")).isNotEmpty();
+            assertThat(report.path("partitions"))
+                    .filteredOn(cut -> cut.path("topic").asText().equals(topic))
+                    .hasSize(Crash.PARTITIONS)
+                    .allSatisfy(cut -> assertThat(uncommitted
+                                    .readUpTo()
+                                    .get(new TopicPartition(
+                                            topic, cut.path("partition").asInt())))
+                            .isLessThanOrEqualTo(cut.path("cut_offset").asLong()));
+        }
+    }
+
+    private static Map<TopicPartition, OffsetAndMetadata> offsetOf(String topic) {
+        return Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(1));
+    }
+
+    @SuppressWarnings("removal")
+    private static ConsumerGroupMetadata group() {
+        return new ConsumerGroupMetadata("pipeline");
+    }
+
+    private Admin admin(String cluster) {
+        return Admin.create(sandbox.clientSettings(sandbox.cluster(cluster).direct()));
+    }
+}
