@@ -109,8 +109,7 @@ final class Diagnosis {
                     "The link can flip only " + left + " more times.",
                     "Move its traffic to new topics in a new link."));
         }
-        Logbook.cuts(site, link)
-                .filter(cuts -> !cuts.pending().isEmpty())
+        Logbook.unfinishedCuts(site, link)
                 .ifPresent(cuts -> blocking(
                         "pending-cuts",
                         cuts.pending().size() + " partitions have been closed since the last flip.",

@@ -159,8 +159,13 @@ public final class Driver {
     private <R> CompletableFuture<R> attempt(Supplier<CompletableFuture<R>> handler, int attemptsLeft) {
         return CompletableFuture.supplyAsync(handler, site.loop)
                 .thenCompose(answer -> answer)
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Site.Overtaken && attemptsLeft > 1
-                        ? attempt(handler, attemptsLeft - 1)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.cause(failure) instanceof Site.Overtaken lost)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return attemptsLeft > 1
+                            ? attempt(handler, attemptsLeft - 1)
+                            : CompletableFuture.failedFuture(new NoAnswer(Futures.message(lost)));
+                });
     }
 }

@@ -2,7 +2,6 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Operator;
@@ -17,14 +16,17 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an operator's order to flip, and stores it. From then on the pilots carry it out, with or without the caller. */
 final class FlipOrders {
     private static final long DEFAULT_TIMEOUT_MS = 30_000;
 
-    /** A switchover straight after another waits this long for the new standby, rather than fail. */
+    /** How long a switchover waits for a standby that is still joining or catching up, before it is refused. */
     private static final Duration STANDBY_PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration RECHECK = Duration.ofMillis(200);
 
     private final Site site;
     private final Pilots pilots;
@@ -40,34 +42,39 @@ final class FlipOrders {
         Order order = new Order(site.randomIds.get(), call.kind(), orderedBy, false, timeoutMs, Map.of());
         return switch (call.kind()) {
             case SWITCHOVER ->
-                site.await(() -> !site.sees(link.spec().id(), FlipOrders::justHandedOver), STANDBY_PATIENCE)
-                        .thenCompose(waited -> switchover(site.named(link.name()), order, call.dryRun()));
+                switchover(link.name(), order, call.dryRun(), site.loop.nanos() + STANDBY_PATIENCE.toNanos());
             case FAILOVER -> failover(link, order, call);
             case REJOIN -> rejoin(link, order, call.dryRun());
         };
     }
 
-    private static boolean justHandedOver(LinkState state) {
-        return state.phase() == Phase.REJOINING
-                && state.order() != null
-                && state.order().kind() == Kind.SWITCHOVER;
-    }
-
-    private CompletableFuture<Progress> switchover(Link link, Order order, boolean dryRun) {
+    /** Writes pause until the standby has caught up, so the pause begins only once it is close. */
+    private CompletableFuture<Progress> switchover(String name, Order order, boolean dryRun, long deadlineNanos) {
+        Link link = site.named(name);
         if (link.phase() == Phase.PROMOTING && !dryRun) {
             return completedFuture(begun(link, link.generation() + 1));
         }
+        boolean patient = deadlineNanos - site.loop.nanos() > 0;
+        Supplier<CompletableFuture<Progress>> later = () ->
+                site.await(() -> false, RECHECK).thenCompose(waited -> switchover(name, order, dryRun, deadlineNanos));
+        if (link.phase() == Phase.REJOINING && patient && !link.spec().paused()) {
+            return later.get();
+        }
         checkStandby(link);
         checkNotPaused(link);
+        return Readiness.obstacle(site, link, pilots.contacts(link), order).thenCompose(obstacle -> {
+            if (obstacle.isPresent() && !patient) {
+                throw new Refusal(obstacle.get());
+            }
+            return obstacle.isPresent() ? later.get() : askWriter(link, order, dryRun);
+        });
+    }
+
+    private CompletableFuture<Progress> askWriter(Link link, Order order, boolean dryRun) {
         return site.call(
                         Address.peer(link.spec()),
                         new DriverCalls.BeginHandover(link, order, dryRun),
                         Site.LONG.dividedBy(3))
-                .exceptionally(failure -> {
-                    throw Futures.cause(failure) instanceof Refusal refusal
-                            ? refusal
-                            : Words.peerSilent(link, failure, "if its region is lost, run 'twinlog failover'");
-                })
                 .thenCompose(news -> {
                     pilots.contacts(link).hear(news.link());
                     return dryRun

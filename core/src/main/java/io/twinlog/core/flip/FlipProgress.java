@@ -22,6 +22,8 @@ import java.util.function.BooleanSupplier;
 /** Tells a waiting operator how a flip stands. It reads only stored state, so any driver can answer. */
 final class FlipProgress {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+    /** Enough for Kafka to replace the leaders of a broker that died during the flip. */
+    private static final Duration LATE_CUTS_WAIT = Duration.ofSeconds(12);
 
     private final Site site;
     private final Pilots pilots;
@@ -41,16 +43,21 @@ final class FlipProgress {
         return site.await(news, LONGEST_WAIT).thenCompose(changed -> {
             Link link = site.named(call.link());
             if (isOver(link, call)) {
-                // A history command that follows at once should find the flip there.
-                Progress done = new Progress(link.name(), call.generation(), "done", report(link, call));
-                return site.await(() -> Logbook.waiting(site, link).isEmpty(), LONGEST_WAIT)
-                        .thenApply(empty -> done);
+                return conclude(link, call);
             }
             Progress progress = new Progress(link.name(), call.generation(), activity(link, call), null);
             return changed || call.kind() != Kind.SWITCHOVER || link.phase() == Phase.PROMOTING
                     ? completedFuture(progress)
                     : checkWriterCarriesOn(link).thenApply(carriesOn -> progress);
         });
+    }
+    /** The link is open already. The report waits a little for late cuts, and so that the history has the flip too. */
+    private CompletableFuture<Progress> conclude(Link link, FollowFlip call) {
+        return site.await(() -> Logbook.unfinishedCuts(site, link).isEmpty(), LATE_CUTS_WAIT)
+                .thenApply(allCut -> new Progress(link.name(), call.generation(), "done", report(link, call)))
+                .thenCompose(done -> site.await(
+                                () -> Logbook.waiting(site, link).isEmpty(), LONGEST_WAIT)
+                        .thenApply(recorded -> done));
     }
 
     private static boolean isOver(Link link, FollowFlip call) {
@@ -91,17 +98,13 @@ final class FlipProgress {
     }
 
     private CompletableFuture<Done> checkWriterCarriesOn(Link link) {
-        return pilots.contacts(link)
-                .require(link, "the switchover will finish or be given up when it is back, or run 'twinlog failover'")
-                .thenApply(news -> {
-                    Link writer = news.link();
-                    if (writer == null
-                            || (writer.phase() == Phase.WRITING && writer.generation() == link.generation())) {
-                        throw new Refusal(
-                                "The switchover of link '" + link.name() + "' ran out of time, so the writer "
-                                        + "reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
-                    }
-                    return Done.DONE;
-                });
+        return pilots.contacts(link).exchange(link, true).thenApply(news -> {
+            Link writer = news.link();
+            if (writer == null || (writer.phase() == Phase.WRITING && writer.generation() == link.generation())) {
+                throw new Refusal("The switchover of link '" + link.name() + "' ran out of time, so the writer "
+                        + "reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
+            }
+            return Done.DONE;
+        });
     }
 }

@@ -98,7 +98,7 @@ final class LinkCreation {
         Steps.PrepareLink standby = new Steps.PrepareLink(fit.standbySpec(), false, fit.writer());
         Steps.PrepareLink writer = new Steps.PrepareLink(fit.writerSpec(), true, fit.standby());
         return site.call(Address.peer(link.spec()), standby, Site.LONG.multipliedBy(2))
-                .thenCombine(site.call(Address.DRIVER, writer, Site.LONG.multipliedBy(2)), (one, other) -> other)
+                .thenCompose(prepared -> site.call(Address.DRIVER, writer, Site.LONG.multipliedBy(2)))
                 .thenCompose(prepared -> site.create(link, Logbook.note(site, link, "link-created", summary)))
                 .thenCompose(stored -> awaitStandby(link));
     }

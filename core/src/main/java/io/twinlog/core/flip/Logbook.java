@@ -87,10 +87,12 @@ final class Logbook {
         return site.cluster.attachment(link.name(), REPORT, FlipReport.class);
     }
 
-    static Optional<Cuts> cuts(Site site, Link link) {
+    /** The cuts of this generation, if some partitions still wait for theirs. */
+    static Optional<Cuts> unfinishedCuts(Site site, Link link) {
         return site.cluster
                 .attachment(link.name(), Cuts.KEY, Cuts.class)
-                .filter(cuts -> cuts.generation() == link.generation());
+                .filter(cuts -> cuts.generation() == link.generation()
+                        && !cuts.pending().isEmpty());
     }
 
     /** A stored report with its list of cuts. */

@@ -77,6 +77,7 @@ final class PeerService {
                 });
     }
 
+    /** An offer can arrive after its link has come and gone, so the writer is asked whether it still stands. */
     CompletableFuture<Done> takeOffer(Link standby) {
         for (Link present : site.cluster.links()) {
             if (present.spec().id().equals(standby.spec().id())) {
@@ -86,7 +87,14 @@ final class PeerService {
                 throw new Refusal("The standby already has a link '" + standby.name() + "'; choose another name.");
             }
         }
-        return site.create(standby, Logbook.note(site, standby, "link-created", "Became the standby of a new link."));
+        return site.call(Address.peer(standby.spec()), new DriverCalls.TradeNews(standby, true), Site.QUICK)
+                .thenCompose(news -> {
+                    if (news.link() == null || news.link().state().change() == null) {
+                        throw new NoAnswer("the offer of link '" + standby.name() + "' is out of date");
+                    }
+                    String summary = "Became the standby of a new link.";
+                    return site.create(standby, Logbook.note(site, standby, "link-created", summary));
+                });
     }
 
     /** An old writer keeps its link, and so its fence, until an operator deletes it there. */
@@ -125,7 +133,7 @@ final class PeerService {
             throw new Refusal(
                     writer + " is in the middle of another change; see 'twinlog status' there, and try again.");
         }
-        if (Logbook.cuts(site, link).filter(cuts -> !cuts.pending().isEmpty()).isPresent()) {
+        if (Logbook.unfinishedCuts(site, link).isPresent()) {
             throw new Refusal(
                     writer + " has partitions that are closed since the last flip; start their brokers first.");
         }

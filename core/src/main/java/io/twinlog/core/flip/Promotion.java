@@ -14,11 +14,21 @@ import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a standby the writer. The cuts are made while the old writer's leases run out. */
+/**
+ * Makes a standby the writer. The cuts are made while the old writer's leases run out.
+ *
+ * <p>No straggler holds up the rest for long. A partition that is not cut in time stays closed until {@link #finish}
+ * has cut it, and a coordinator that was not settled in time settles itself from the stored cuts before it serves.
+ */
 final class Promotion {
-    /** How long all partitions wait for the last ones. Those that are later still open by themselves afterwards. */
-    private static final Duration PATIENCE = Duration.ofMillis(3500);
+    /** How long a step is repeated for brokers that fail, or that are not ready. */
+    private static final Duration PATIENCE = Duration.ofMillis(750);
+
+    /** How long a step waits for brokers that are still at work, or silent. */
+    private static final Duration LIMIT = Duration.ofMillis(3500);
 
     private final Job job;
     private final Link link;
@@ -33,16 +43,14 @@ final class Promotion {
     CompletableFuture<Link> run(Order order) {
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
-        Set<PartitionId> partitions = Rounds.partitions(job.site, link);
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
-        return job.phase("cut", "cutting the partitions", () -> cutMost(partitions))
+        // During the lease wait, patience costs nothing.
+        Duration patience = failover ? LIMIT.minus(PATIENCE) : PATIENCE;
+        return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
                 .thenApply(cut -> found.toCuts(generation, failover, Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts)))
                 .thenCompose(cuts -> {
-                    job.doing(
-                            job.contacts.witnessFloor().generation() < generation && failover && !order.vouched()
-                                    ? "sealing at the witness; if it is gone too, repeat with --vouch-peer-dead"
-                                    : "waiting out the old writer's lease");
+                    job.doing(fenced.isDone() ? "opening" : awaited(order));
                     return fenced.thenApply(safe -> cuts);
                 })
                 .thenCompose(cuts -> commit(
@@ -60,14 +68,12 @@ final class Promotion {
         found.add(report);
         Order order = new Order(
                 job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
-        return job.retry(() -> cutMore(earlier))
-                .thenCompose(cuts -> Rounds.coordinate(job, new Steps.SettleGroups(link.at(), cuts))
-                        .thenCompose(rewound -> {
-                            found.rewoundGroups.addAll(rewound);
-                            FlipReport updated =
-                                    Reports.of(link, order, report.generation(), false, found, report.phaseMs());
-                            return commit(Transitions.cutLate(link), cuts, updated);
-                        }));
+        return job.retry(() -> cutPending(earlier))
+                .thenCompose(cuts -> settleGroups(cuts)
+                        .thenCompose(settled -> commit(
+                                Transitions.cutLate(link),
+                                cuts,
+                                Reports.of(link, order, report.generation(), false, found, report.phaseMs()))));
     }
 
     /** The standby's own seal is this committed state. Only now may the witness be sealed, and the wait begin. */
@@ -78,48 +84,54 @@ final class Promotion {
         return told.thenCompose(done -> job.timeline.time("lease_wait", job.sleep(LeaseRules.WAIT)));
     }
 
-    private CompletableFuture<Done> cutMost(Set<PartitionId> partitions) {
-        CompletableFuture<Done> patience = job.sleep(PATIENCE);
-        CompletableFuture<Done> all = job.retry(() -> patience.isDone()
-                ? patience
-                : Rounds.ask(
-                        job.site,
-                        new Steps.CutPartitions(
-                                link.at(), found.cuts.isEmpty() ? null : found.uncut(partitions), false),
-                        Site.LONG,
-                        found::add,
-                        () -> found.cuts.keySet().containsAll(partitions)));
-        return all.applyToEither(patience, done -> done);
+    private String awaited(Order order) {
+        return order.vouched() || job.contacts.witnessLine.answers()
+                ? "waiting out the old writer's lease"
+                : "sealing at the witness; if it is gone too, repeat the failover with --vouch-peer-dead";
+    }
+
+    private CompletableFuture<Done> cutRest() {
+        Set<PartitionId> partitions = Rounds.partitions(job.site, link);
+        Set<PartitionId> only = found.cuts.isEmpty() ? null : found.uncut(partitions);
+        return cut(only, partitions, Site.LONG);
     }
 
     /** Fails unless there is progress. A pending partition whose topic was deleted needs no cut. */
-    private CompletableFuture<Cuts> cutMore(Cuts earlier) {
+    private CompletableFuture<Cuts> cutPending(Cuts earlier) {
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
-        Steps.CutPartitions step = new Steps.CutPartitions(link.at(), pending, false);
+        return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
+            Cuts cuts = found.toCuts(earlier.generation(), earlier.lossy(), pending);
+            if (cuts.pending().equals(earlier.pending())) {
+                throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
+            }
+            return cuts;
+        });
+    }
+
+    private CompletableFuture<Done> cut(@Nullable Set<PartitionId> only, Set<PartitionId> wanted, Duration timeout) {
+        Steps.CutPartitions step = new Steps.CutPartitions(link.at(), only, false);
         return Rounds.ask(
-                        job.site,
-                        step,
-                        PATIENCE,
-                        found::add,
-                        () -> found.uncut(pending).isEmpty())
-                .handle((all, failure) -> {
-                    Cuts cuts = found.toCuts(earlier.generation(), earlier.lossy(), pending);
-                    if (cuts.pending().equals(earlier.pending())) {
-                        throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
-                    }
-                    return cuts;
-                });
+                job.site, step, timeout, found::add, () -> found.cuts.keySet().containsAll(wanted));
     }
 
     private CompletableFuture<Cuts> settle(Cuts cuts) {
-        return Rounds.coordinate(job, new Steps.SettleGroups(link.at(), cuts))
+        Steps.SettleTransactions transactions = new Steps.SettleTransactions(link.at(), cuts.lossy());
+        return settleGroups(cuts)
                 .thenCombine(
-                        Rounds.coordinate(job, new Steps.SettleTransactions(link.at(), cuts.lossy())),
-                        (rewound, ended) -> {
-                            found.rewoundGroups.addAll(rewound);
-                            return cuts;
-                        });
+                        briefly(PATIENCE, Rounds.coordinators(job.site, transactions, ended -> {})),
+                        (one, other) -> cuts);
+    }
+
+    private CompletableFuture<Done> settleGroups(Cuts cuts) {
+        Steps.SettleGroups groups = new Steps.SettleGroups(link.at(), cuts);
+        return briefly(PATIENCE, Rounds.coordinators(job.site, groups, found.rewoundGroups::addAll));
+    }
+
+    /** Repeats a round until it is complete, or until it is time to go on without the stragglers. */
+    private CompletableFuture<Done> briefly(Duration patience, Supplier<CompletableFuture<Done>> round) {
+        CompletableFuture<Done> enough = job.sleep(patience);
+        return job.retry(() -> enough.isDone() ? enough : round.get()).applyToEither(job.sleep(LIMIT), done -> done);
     }
 
     private CompletableFuture<Link> commit(Transitions.Move move, Cuts cuts, FlipReport report) {

@@ -40,7 +40,7 @@ final class Rejoin {
                 .thenCompose(raised -> job.phase(
                         "retire_transactions",
                         "ending old transactions",
-                        () -> Rounds.coordinate(job, new Steps.RetireTransactions(at))))
+                        Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {})))
                 .thenCompose(ended -> job.phase(
                         "topics",
                         "matching the writer's topics",
@@ -50,7 +50,7 @@ final class Rejoin {
                 .thenCompose(truncated -> job.phase(
                         "groups",
                         "replacing group offsets",
-                        () -> Rounds.coordinate(job, new Steps.ReconcileGroups(at))))
+                        Rounds.coordinators(job.site, new Steps.ReconcileGroups(at), names -> {})))
                 .thenCompose(replaced -> job.phase(
                         "usable_point",
                         "catching up to a recovery point",

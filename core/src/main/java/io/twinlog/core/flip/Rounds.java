@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Steps that go to every live broker, each of which does the part that it leads. */
 final class Rounds {
@@ -60,18 +61,17 @@ final class Rounds {
                         .toList());
     }
 
-    /** Repeats a coordinators' step until it is done for each of their partitions, and gives the names they report. */
-    static CompletableFuture<List<String>> coordinate(Job job, Call<Steps.Coordinated> step) {
+    /** Rounds of a coordinators' step. One succeeds when, with the earlier ones, it has done each of their partitions. */
+    static Supplier<CompletableFuture<Done>> coordinators(
+            Site site, Call<Steps.Coordinated> step, Consumer<List<String>> names) {
         Set<Integer> done = new HashSet<>();
-        Set<String> names = new TreeSet<>();
         AtomicInteger total = new AtomicInteger();
         Consumer<Steps.Coordinated> collect = answer -> {
             done.addAll(answer.done());
-            names.addAll(answer.names());
+            names.accept(answer.names());
             total.accumulateAndGet(answer.total(), Math::max);
         };
-        return job.retry(() -> ask(job.site, step, Site.LONG, collect, () -> done.size() >= total.get()))
-                .thenApply(complete -> List.copyOf(names));
+        return () -> ask(site, step, Site.LONG, collect, () -> done.size() >= total.get());
     }
 
     static Set<PartitionId> partitions(Site site, Link link) {

@@ -198,7 +198,7 @@ final class Transitions {
         Order order = peer.state().order();
         if (own.phase() == FOLLOWING
                 && peer.generation() == own.generation() + 1
-                && peer.phase() == REJOINING
+                && peer.phase().mirrors()
                 && order != null) {
             return Optional.of(seal(link, order));
         }

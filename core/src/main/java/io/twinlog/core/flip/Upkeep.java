@@ -30,8 +30,7 @@ final class Upkeep {
     }
 
     CompletableFuture<?> run() {
-        Logbook.cuts(job.site, link)
-                .filter(cuts -> !cuts.pending().isEmpty())
+        Logbook.unfinishedCuts(job.site, link)
                 .ifPresent(cuts -> Logbook.lastReport(job.site, link)
                         .ifPresent(report -> new Promotion(job).finish(cuts, report)));
         Change change = state.change();

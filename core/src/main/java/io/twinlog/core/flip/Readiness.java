@@ -1,0 +1,43 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.report.PartitionLag;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Whether a switchover would end in time, judged on the standby before any write is paused. */
+final class Readiness {
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+    private Readiness() {}
+
+    /** What is in the way but may pass. What will not pass by waiting is refused. */
+    static CompletableFuture<Optional<String>> obstacle(Site site, Link link, Contacts contacts, Order order) {
+        CompletableFuture<?> topics = site.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), true), TIMEOUT);
+        CompletableFuture<LinkStatus> status = site.call(Address.DRIVER, new Operator.Status(link.name()), TIMEOUT);
+        return contacts.require(link, "if its region is lost, run 'twinlog failover'")
+                .thenCompose(news -> topics.thenCombine(status, (matching, known) -> behind(known, order)));
+    }
+
+    private static Optional<String> behind(LinkStatus status, Order order) {
+        for (PartitionLag lag : status.lags()) {
+            String standby = "The standby's " + lag.topic() + "-" + lag.partition();
+            if (lag.lagRecords() == null) {
+                return Optional.of(standby + " is not being mirrored, so a switchover could not finish; "
+                        + "'twinlog status' says why.");
+            }
+            if (lag.lagMs() != null && lag.lagMs() > order.timeoutMs() / 2) {
+                return Optional.of(
+                        standby + " is " + lag.lagMs() + " ms behind, over half of the switchover's timeout; "
+                                + "wait for it to catch up, or give a longer --timeout.");
+            }
+        }
+        return Optional.empty();
+    }
+}

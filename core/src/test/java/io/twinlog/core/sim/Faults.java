@@ -1,0 +1,181 @@
+package io.twinlog.core.sim;
+
+import io.twinlog.core.link.Link;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Breaks things at random. Each run draws its own mix, so that some runs are all of one kind. */
+final class Faults {
+    private final World world;
+    private final List<Runnable> mix = new ArrayList<>();
+    private final int meanGapMillis;
+    private final double transitionShare;
+
+    Faults(World world) {
+        this.world = world;
+        meanGapMillis = world.pick(1500, 5000, 20_000);
+        transitionShare = world.pick(0.0, 0.1, 0.4);
+        List<Runnable> kinds = List.of(
+                this::cutLine,
+                this::cutRegionsApart,
+                this::cutRegionsApart,
+                this::restartWitness,
+                this::restartWitness,
+                this::strandBroker,
+                this::lagBroker,
+                this::pauseBroker,
+                this::restartBroker,
+                this::changeController,
+                this::loseLeader,
+                this::jumpClock,
+                this::restartRegion);
+        for (Runnable kind : kinds) {
+            mix.addAll(Collections.nCopies(world.pick(0, 0, 1, 5), kind));
+        }
+    }
+
+    void start() {
+        world.clock.after(world.random.nextInt(2 * meanGapMillis), () -> {
+            if (!world.calm) {
+                strike();
+                start();
+            }
+        });
+    }
+
+    /** Most windows for error open at a transition, so faults are drawn to them. */
+    void onTransition() {
+        if (world.random.nextDouble() < transitionShare) {
+            world.clock.after(world.random.nextInt(world.pick(1, 100, 2000)), this::strike);
+        }
+    }
+
+    /** Faults come in bursts, and an operator who sees one gives commands. */
+    private void strike() {
+        if (!world.calm && !mix.isEmpty()) {
+            mix.get(world.random.nextInt(mix.size())).run();
+            world.clock.after(world.random.nextInt(1000), world.operator::act);
+            if (world.random.nextInt(3) == 0) {
+                world.clock.after(world.random.nextInt(500), this::strike);
+            }
+        }
+    }
+
+    /** Kills a region and every witness until the run heals. */
+    void disaster(SimCluster cluster) {
+        world.note(() -> cluster.id + " and the witnesses die");
+        kill(cluster);
+        world.witnesses.values().forEach(witness -> witness.restart(World.STORM_MILLIS - world.clock.millis()));
+    }
+
+    void revive(SimCluster cluster) {
+        cluster.dead = false;
+        SimCluster.BROKER_IDS.forEach(id -> restart(cluster, id));
+    }
+
+    private void kill(SimCluster cluster) {
+        cluster.dead = true;
+        cluster.brokers.forEach(broker -> broker.killed = true);
+    }
+
+    private void cutLine() {
+        List<String> sites = new ArrayList<>(List.of("east", "west", anyWitness().url));
+        String from = sites.remove(world.random.nextInt(3));
+        String to = sites.get(world.random.nextInt(2));
+        long millis = duration();
+        boolean bothWays = world.random.nextBoolean();
+        world.note(() -> "cut " + from + (bothWays ? " <-> " : " -> ") + to + " for " + millis);
+        world.network.cut(from, to, millis);
+        if (bothWays) {
+            world.network.cut(to, from, millis);
+        }
+    }
+
+    private void cutRegionsApart() {
+        long millis = until("the regions are cut apart") - world.clock.millis();
+        world.network.cut("east", "west", millis);
+        world.network.cut("west", "east", millis);
+    }
+
+    private void restartWitness() {
+        SimWitness witness = anyWitness();
+        if (witness.answers()) {
+            world.note(() -> witness.url + " restarts");
+            witness.restart(world.pick(0, 0, 0, 300, 8000));
+        }
+    }
+
+    private void strandBroker() {
+        SimBroker broker = anyBroker();
+        broker.strandedUntil = until(broker + " is stranded");
+    }
+
+    private void lagBroker() {
+        SimBroker broker = anyBroker();
+        broker.laggingUntil = until(broker + " lags");
+    }
+
+    private void pauseBroker() {
+        SimBroker broker = anyBroker();
+        broker.pausedUntil = until(broker + " is paused");
+    }
+
+    private void restartBroker() {
+        SimBroker broker = anyBroker();
+        broker.killed = true;
+        world.clock.after(
+                until(broker + " is killed") - world.clock.millis(), () -> restart(broker.cluster, broker.id));
+    }
+
+    private void restartRegion() {
+        SimCluster cluster = world.anyCluster();
+        if (!cluster.dead && world.random.nextInt(4) == 0) {
+            kill(cluster);
+            world.clock.after(until(cluster.id + " is killed") - world.clock.millis(), () -> {
+                if (world.operator.mourned != cluster) {
+                    revive(cluster);
+                }
+            });
+        }
+    }
+
+    private void restart(SimCluster cluster, int id) {
+        if (!cluster.dead && cluster.brokers.get(id).killed) {
+            cluster.brokers.set(id, new SimBroker(world, cluster, id));
+        }
+    }
+
+    private void changeController() {
+        SimCluster cluster = world.anyCluster();
+        world.note(() -> cluster.id + " changes its controller");
+        cluster.changeController(world.random.nextInt(3000));
+    }
+
+    private void loseLeader() {
+        world.steps.leaderlessUntil = until("a partition is leaderless");
+    }
+
+    private void jumpClock() {
+        anyBroker().jumpWallClock(world.random.nextLong(-3_600_000, 3_600_000));
+    }
+
+    private long until(String what) {
+        long end = Math.min(World.STORM_MILLIS, world.clock.millis() + duration());
+        world.note(() -> what + " until " + end);
+        return end;
+    }
+
+    private long duration() {
+        return 1 + world.random.nextInt(world.pick(3000, 12_000, 40_000));
+    }
+
+    private SimBroker anyBroker() {
+        return world.anyCluster().brokers.get(world.random.nextInt(SimCluster.BROKER_IDS.size()));
+    }
+
+    private SimWitness anyWitness() {
+        Link link = world.anyCluster().link();
+        return link == null ? world.witnesses.get(World.FIRST_WITNESS) : world.witnessOf(link);
+    }
+}

@@ -1,0 +1,197 @@
+package io.twinlog.core.sim;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/** Watches a run, and names the first invariant that it breaks. Every broker that may write is taken to write. */
+final class Promises {
+    enum Invariant {
+        /** P1: a switchover's cut is the end of all that the old writer ever accepted. */
+        SWITCHOVER_LOSES_NOTHING,
+        /** P1: a cut that is stored never moves, and its partition never closes again. */
+        CUT_IS_FINAL,
+        /** P2: brokers of both clusters never accept writes at the same instant. */
+        ONE_WRITER,
+        /** P3 and P4: a cluster opens with a coordinator unsettled only after it has waited for that straggler. */
+        COORDINATORS_SETTLED_BEFORE_OPENING,
+        /** P5: when a cluster opens, each partition has been cut, which aborts what was open, or stays closed. */
+        CUT_OR_CLOSED,
+        /** P6: a standby has dropped its suffix and its old transactions everywhere before it can be promoted. */
+        RECONCILED_BEFORE_FOLLOWING,
+        /** A call fails only with a refusal or for want of an answer. */
+        ONLY_CLEAR_ERRORS,
+        /** Every promotion is in the history of the cluster that it made the writer. */
+        EVERY_FLIP_RECORDED,
+        /** After healing there is one writer with every partition open, and a standby that can be promoted. */
+        CONVERGES
+    }
+
+    record Violation(Invariant invariant, String detail) {}
+
+    private record StepDone(String cluster, UUID link, int generation, Class<?> step, int partition) {}
+
+    private record Promoted(SimCluster cluster, UUID link, int generation) {}
+
+    private static final List<Class<?>> REJOIN_STEPS =
+            List.of(Steps.RetireTransactions.class, Steps.ReconcilePartitions.class, Steps.ReconcileGroups.class);
+    private static final long STRAGGLER_MILLIS = 700;
+
+    Violation violation;
+    int highestGeneration;
+    int switchovers;
+    int failovers;
+    /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
+    boolean oneWriterWaived;
+
+    private final World world;
+    private final Set<StepDone> stepsDone = new HashSet<>();
+    private final Map<Integer, Long> written = new HashMap<>();
+    private final Map<Integer, Long> copied = new HashMap<>();
+    private final Map<Integer, Long> losslessCut = new HashMap<>();
+    private final List<Promoted> promotions = new ArrayList<>();
+
+    Promises(World world) {
+        this.world = world;
+    }
+
+    long written(int generation) {
+        return written.getOrDefault(generation, 0L);
+    }
+
+    long copied(int generation) {
+        return copied.getOrDefault(generation, 0L);
+    }
+
+    void copy(int generation, long offset) {
+        copied.merge(generation, offset, Math::max);
+    }
+
+    /** A broker begins to accept only when a lease or a view arrives, so checking at those moments misses nothing. */
+    void checkWriters() {
+        SimBroker east = writerIn(world.east);
+        SimBroker west = writerIn(world.west);
+        if (east != null && west != null && !oneWriterWaived) {
+            fail(Invariant.ONE_WRITER, east + " and " + west + " both accept writes");
+        }
+    }
+
+    private SimBroker writerIn(SimCluster cluster) {
+        SimBroker writer = null;
+        for (SimBroker broker : cluster.brokers) {
+            if (broker.acceptsWrites()) {
+                writer = broker;
+                if (broker.view.link() != null) {
+                    written.merge(broker.view.link().generation(), 1L, Long::sum);
+                }
+            }
+        }
+        return writer;
+    }
+
+    void stepDone(SimCluster cluster, Link link, Call<?> step, int partition) {
+        if (link != null) {
+            stepsDone.add(new StepDone(cluster.id, link.spec().id(), link.generation(), step.getClass(), partition));
+        }
+    }
+
+    void answered(Call<?> call, Throwable failure) {
+        if (failure != null
+                && !(Futures.cause(failure) instanceof Refusal || Futures.cause(failure) instanceof NoAnswer)) {
+            fail(Invariant.ONLY_CLEAR_ERRORS, call + " failed with " + Futures.cause(failure));
+        }
+    }
+
+    void stored(SimCluster cluster, Image before, Image after) {
+        Link was = before.link();
+        Link now = after.link();
+        if (now == null || was == null) {
+            promotions.removeIf(promoted -> promoted.cluster() == cluster);
+            highestGeneration = Math.max(highestGeneration, now == null ? 0 : now.generation());
+            return;
+        }
+        highestGeneration = Math.max(highestGeneration, now.generation());
+        if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
+            opened(cluster, was, cuts(after));
+        } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.FOLLOWING) {
+            REJOIN_STEPS.forEach(step -> require(Invariant.RECONCILED_BEFORE_FOLLOWING, cluster, was, step));
+        } else if (cuts(before) != null
+                && !cuts(after)
+                        .positions()
+                        .byPartition()
+                        .entrySet()
+                        .containsAll(cuts(before).positions().byPartition().entrySet())) {
+            fail(Invariant.CUT_IS_FINAL, cuts(before) + " became " + cuts(after));
+        }
+    }
+
+    private void opened(SimCluster cluster, Link promoting, Cuts cuts) {
+        if (world.clock.millis() - cluster.promotingSince < STRAGGLER_MILLIS) {
+            require(Invariant.COORDINATORS_SETTLED_BEFORE_OPENING, cluster, promoting, Steps.SettleGroups.class);
+            require(Invariant.COORDINATORS_SETTLED_BEFORE_OPENING, cluster, promoting, Steps.SettleTransactions.class);
+        }
+        if (cuts.positions().byPartition().size() + cuts.pending().size() != SimBroker.TOPIC.partitions()) {
+            fail(Invariant.CUT_OR_CLOSED, "a partition is neither cut nor closed in " + cuts);
+        }
+        promotions.add(new Promoted(cluster, promoting.spec().id(), cuts.generation()));
+        if (cuts.lossy()) {
+            failovers++;
+        } else {
+            switchovers++;
+            cuts.positions()
+                    .byPartition()
+                    .values()
+                    .forEach(cut -> losslessCut.put(promoting.generation(), cut.offset()));
+        }
+    }
+
+    private void require(Invariant invariant, SimCluster cluster, Link link, Class<?> step) {
+        for (int partition = 0; partition < SimBroker.TOPIC.partitions(); partition++) {
+            if (!stepsDone.contains(new StepDone(cluster.id, link.spec().id(), link.generation(), step, partition))) {
+                fail(invariant, cluster.id + " skipped " + step.getSimpleName() + " for partition " + partition);
+            }
+        }
+    }
+
+    Cuts cuts(Image image) {
+        String json = image.attachments().get(Cuts.KEY);
+        return json == null ? null : world.decode(json, Cuts.class);
+    }
+
+    void checkAtEnd() {
+        losslessCut.forEach((generation, cut) -> {
+            if (cut != written(generation)) {
+                fail(
+                        Invariant.SWITCHOVER_LOSES_NOTHING,
+                        "generation " + generation + " was cut at " + cut + " of " + written(generation));
+            }
+        });
+        for (Promoted promoted : promotions) {
+            if (promoted.cluster().history.values().stream()
+                    .noneMatch(event -> event.id().startsWith(promoted.link().toString())
+                            && event.generation() == promoted.generation()
+                            && event.report() != null)) {
+                fail(Invariant.EVERY_FLIP_RECORDED, "generation " + promoted.generation() + " is missing");
+            }
+        }
+    }
+
+    void fail(Invariant invariant, String detail) {
+        if (violation == null) {
+            violation = new Violation(invariant, detail);
+            world.note(() -> "BROKEN " + violation);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.twinlog.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.sim.Promises.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Runs the real leases, witness and driver in a simulated world. {@code -Dsimulation.seeds=N} runs more seeds, and
+ * {@code -Dsimulation.replay=SEED} prints one run.
+ */
+class ProtocolSimulationTest {
+    private static final int SEEDS = Integer.getInteger("simulation.seeds", 3000);
+    private static final int SEEDS_TO_FIND_A_WEAKENING = 20_000;
+
+    @Test
+    void keepsEveryPromiseAndConverges() {
+        Long replay = Long.getLong("simulation.replay");
+        if (replay != null) {
+            assertThat(new World(replay, Weakening.NONE, System.out::println).run().violation)
+                    .isNull();
+            return;
+        }
+        LongAdder switchovers = new LongAdder();
+        LongAdder failovers = new LongAdder();
+
+        List<String> broken = LongStream.range(0, SEEDS)
+                .parallel()
+                .mapToObj(seed -> {
+                    Promises promises = new World(seed, Weakening.NONE, null).run();
+                    switchovers.add(promises.switchovers);
+                    failovers.add(promises.failovers);
+                    return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
+                })
+                .filter(Objects::nonNull)
+                .toList();
+
+        System.out.printf("%d seeds, %s switchovers, %s failovers%n", SEEDS, switchovers, failovers);
+        assertThat(broken).isEmpty();
+        assertThat(switchovers.sum()).isGreaterThan(SEEDS / 2);
+        assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void findsTwoWritersWhenOneRuleIsWeakened(Weakening weakening) {
+        assertThat(LongStream.range(0, SEEDS_TO_FIND_A_WEAKENING)
+                        .mapToObj(seed -> new World(seed, weakening, null).run().violation)
+                        .anyMatch(violation -> violation != null && violation.invariant() == Invariant.ONE_WRITER))
+                .isTrue();
+    }
+
+    @Test
+    void replaysARunFromItsSeed() {
+        List<String> first = new ArrayList<>();
+        List<String> second = new ArrayList<>();
+
+        new World(7, Weakening.NONE, first::add).run();
+        new World(7, Weakening.NONE, second::add).run();
+
+        assertThat(first).hasSizeGreaterThan(20).isEqualTo(second);
+    }
+}

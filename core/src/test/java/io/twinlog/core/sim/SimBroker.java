@@ -1,0 +1,217 @@
+package io.twinlog.core.sim;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.flip.Driver;
+import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.lease.LeaseKeeper;
+import io.twinlog.core.lease.LeaseRules;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.Event;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** One run of a broker's process, with the real lease keeper and the real driver in it. */
+final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Registry {
+    static final LocalCluster.Topic TOPIC = new LocalCluster.Topic("orders", new UUID(1, 1), 3);
+
+    private record Route(Driver.Audience audience, Function<Call<?>, CompletableFuture<?>> handler) {}
+
+    final int id;
+    final SimCluster cluster;
+    Image view;
+    boolean killed;
+    long pausedUntil;
+    /** Until then it hears nothing of the metadata log. */
+    long laggingUntil;
+    /** Until then it reaches no node of its own cluster, but still the other sites. */
+    long strandedUntil;
+
+    private final World world;
+    private final LeaseKeeper leases;
+    private final Driver driver;
+    private final Map<Class<?>, Route> routes = new HashMap<>();
+    private final long clockOrigin;
+    private final double clockRate;
+    private long wallClockError;
+
+    /** Kafka lets a broker serve only once it has caught up with the metadata log. */
+    SimBroker(World world, SimCluster cluster, int id) {
+        this.world = world;
+        this.cluster = cluster;
+        this.id = id;
+        view = cluster.image;
+        clockOrigin = world.random.nextLong();
+        clockRate = world.random.nextDouble(0.991, 1.009);
+        Network network = world.network.from(this);
+        leases = new LeaseKeeper(network, this, this);
+        driver = new Driver(network, this, this, this, world::randomId);
+        driver.serveOn(this);
+        serve(LeaseCalls.AskStandby.class, Driver.Audience.NODE_AT_ANY_BROKER, (ask, by) -> leases.grant(ask));
+        leases.start();
+        driver.start();
+    }
+
+    void apply(Image image) {
+        if (killed || image.offset() <= view.offset()) {
+            return;
+        }
+        long deafFor = Math.max(pausedUntil, Math.max(laggingUntil, strandedUntil)) - world.clock.millis();
+        if (deafFor > 0) {
+            world.clock.after(deafFor, () -> apply(image));
+            return;
+        }
+        view = image;
+        leases.metadataChanged();
+        driver.metadataChanged();
+        world.promises.checkWriters();
+    }
+
+    boolean acceptsWrites() {
+        Link link = view.link();
+        if (killed || link == null) {
+            return !killed && view.plainWriter();
+        }
+        return link.phase().takesWrites()
+                && (leases.holds(link.spec().id(), link.generation())
+                        || (world.weakened(Weakening.LEASELESS)
+                                && link.state().arming().grantsItself()));
+    }
+
+    boolean sendsHeartbeats() {
+        return !killed && world.clock.millis() >= Math.max(pausedUntil, strandedUntil);
+    }
+
+    void jumpWallClock(long millis) {
+        wallClockError += millis;
+    }
+
+    int driverId() {
+        return view.live().isEmpty() ? -1 : view.live().iterator().next();
+    }
+
+    boolean servedAtDriver(Call<?> call) {
+        Route route = routes.get(call.getClass());
+        return route == null || route.audience() != Driver.Audience.NODE_AT_ANY_BROKER;
+    }
+
+    CompletableFuture<?> handle(Call<?> call) {
+        Route route = routes.get(call.getClass());
+        return route != null ? route.handler().apply(call) : world.steps.run(this, call);
+    }
+
+    @Override
+    public <R, C extends Call<R>> void serve(
+            Class<C> type, Driver.Audience audience, BiFunction<C, String, CompletableFuture<R>> handler) {
+        routes.put(type, new Route(audience, call -> handler.apply(type.cast(call), "User:operator")));
+    }
+
+    @Override
+    public long nanos() {
+        return clockOrigin + (long) (world.clock.nanos() * clockRate);
+    }
+
+    @Override
+    public long wallMillis() {
+        return world.clock.millis() + wallClockError;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        world.clock.afterNanos(0, () -> run(task));
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+        long nanos = (long) (delay.toNanos() / clockRate) + 1;
+        if (world.weakened(Weakening.NO_WAIT)
+                && delay == LeaseRules.WAIT
+                && view.link().phase() == Phase.PROMOTING) {
+            long lastGrant = Math.max(cluster.lastGrantMillis, world.witnessOf(view.link()).lastGrantMillis);
+            nanos = Math.max(0, lastGrant + delay.toMillis() + 100 - world.clock.millis()) * 1_000_000;
+        }
+        world.clock.afterNanos(nanos, () -> run(task));
+    }
+
+    /** Runs a task in this process: later if it is paused, and never if it is dead. */
+    void run(Runnable task) {
+        if (world.clock.millis() < pausedUntil) {
+            world.clock.after(pausedUntil - world.clock.millis(), () -> run(task));
+        } else if (!killed) {
+            task.run();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Done> record(Event event) {
+        if (!sendsHeartbeats() || !world.calm && world.random.nextInt(4) == 0) {
+            return CompletableFuture.failedFuture(SimNetwork.SILENCE);
+        }
+        cluster.history.put(event.id(), event);
+        return completedFuture(Done.DONE);
+    }
+
+    @Override
+    public CompletableFuture<List<Event>> events(String link) {
+        return completedFuture(List.copyOf(cluster.history.values()));
+    }
+
+    @Override
+    public String clusterId() {
+        return cluster.id;
+    }
+
+    @Override
+    public int brokerId() {
+        return id;
+    }
+
+    @Override
+    public Set<Integer> liveBrokers() {
+        return view.live();
+    }
+
+    @Override
+    public Set<Integer> registeredBrokers() {
+        return SimCluster.BROKER_IDS;
+    }
+
+    @Override
+    public boolean isDriver() {
+        return driverId() == id;
+    }
+
+    @Override
+    public List<Link> links() {
+        return view.links();
+    }
+
+    @Override
+    public <T> Optional<T> attachment(String link, String key, Class<T> type) {
+        return Optional.ofNullable(view.attachments().get(key)).map(json -> world.decode(json, type));
+    }
+
+    @Override
+    public List<Topic> topics(String link) {
+        return List.of(TOPIC);
+    }
+
+    @Override
+    public String toString() {
+        return cluster.id + "/" + id;
+    }
+}

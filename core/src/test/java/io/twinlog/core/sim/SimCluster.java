@@ -1,0 +1,153 @@
+package io.twinlog.core.sim;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.Event;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** A controller with its metadata log, and three brokers. */
+final class SimCluster {
+    static final Set<Integer> BROKER_IDS = new TreeSet<>(Set.of(0, 1, 2));
+
+    final String id;
+    final List<SimBroker> brokers = new ArrayList<>();
+    final Map<String, Event> history = new HashMap<>();
+    Image image;
+    boolean dead;
+    long controllerDownUntil;
+    long promotingSince;
+    long lastGrantMillis = Long.MIN_VALUE / 2;
+    private final World world;
+    private Image deposed;
+    private long deposedUntil;
+
+    SimCluster(World world, String id, boolean plainWriter) {
+        this.world = world;
+        this.id = id;
+        image = new Image(0, List.of(), Map.of(), BROKER_IDS, plainWriter);
+    }
+
+    void start() {
+        BROKER_IDS.forEach(brokerId -> brokers.add(new SimBroker(world, this, brokerId)));
+    }
+
+    Link link() {
+        return image.link();
+    }
+
+    SimCluster peer() {
+        return world.east == this ? world.west : world.east;
+    }
+
+    boolean controllerAnswers() {
+        return !dead && world.clock.millis() >= controllerDownUntil;
+    }
+
+    void changeController(long outageMillis) {
+        controllerDownUntil = world.clock.millis() + outageMillis;
+        deposed = image;
+        deposedUntil = world.clock.millis() + 15_000;
+        lastGrantMillis = Long.MIN_VALUE / 2;
+    }
+
+    Object serve(Call<?> call) {
+        if (call instanceof Store.ReadLinks) {
+            boolean stale = world.weakened(Weakening.DEPOSED_GRANTS)
+                    && world.clock.millis() < deposedUntil
+                    && world.random.nextBoolean();
+            return new Store.Links((stale ? deposed : image).links(), image.offset());
+        }
+        if (call instanceof Store.CommitLink commit) {
+            return commit(commit);
+        }
+        world.promises.stepDone(this, link(), call, 0);
+        return Done.DONE;
+    }
+
+    private Store.Committed commit(Store.CommitLink commit) {
+        Link before = link();
+        boolean expected =
+                before == null ? commit.expected().version() == 0 : before.at().equals(commit.expected());
+        if (expected) {
+            Map<String, String> attachments = new HashMap<>(image.attachments());
+            attachments.putAll(commit.attachments());
+            attachments.values().removeIf(String::isEmpty);
+            store(weaken(before, commit.next()), commit.next() == null ? Map.of() : attachments);
+        }
+        return new Store.Committed(expected, link());
+    }
+
+    private Link weaken(Link before, Link next) {
+        boolean handover = before != null
+                && next != null
+                && before.phase() == Phase.FENCED
+                && next.phase().mirrors();
+        return handover && world.weakened(Weakening.PROMOTABLE_AT_HANDOVER)
+                ? forced(next, Phase.FOLLOWING, Arming.ARMED, next.state().order())
+                : next;
+    }
+
+    static Link forced(Link link, Phase phase, Arming arming, Order order) {
+        LinkState was = link.state();
+        return new Link(
+                link.spec(),
+                new LinkState(
+                        was.version() + 1, phase, was.generation(), was.term(), arming, was.agreement(), order, null));
+    }
+
+    void store(Link next, Map<String, String> attachments) {
+        Image before = image;
+        if (next != null && next.phase() == Phase.PROMOTING && before.link().phase() != Phase.PROMOTING) {
+            promotingSince = world.clock.millis();
+        }
+        // Once one side has ended the link as its writer, applications stay there.
+        boolean plainWriter = next == null
+                && before.link().state().inOffice()
+                && !peer().image.plainWriter();
+        publish(new Image(
+                before.offset() + 1,
+                next == null ? List.of() : List.of(next),
+                attachments,
+                before.live(),
+                plainWriter));
+        if (!Objects.equals(before.link(), next)) {
+            world.note(() -> id + " stores " + (next == null ? "no link" : next.state()));
+            world.promises.stored(this, before, image);
+            world.faults.onTransition();
+        }
+    }
+
+    /** As the controller does: it fences a broker whose heartbeats have stopped, and lets it in again later. */
+    void checkHeartbeats() {
+        Set<Integer> live = new TreeSet<>();
+        for (SimBroker broker : brokers) {
+            if (broker.sendsHeartbeats() || (image.live().contains(broker.id) && world.random.nextInt(4) > 0)) {
+                live.add(broker.id);
+            }
+        }
+        if (controllerAnswers() && !live.equals(image.live())) {
+            world.note(() -> id + " has live brokers " + live);
+            publish(new Image(image.offset() + 1, image.links(), image.attachments(), live, image.plainWriter()));
+        }
+    }
+
+    private void publish(Image next) {
+        image = next;
+        for (int brokerId : BROKER_IDS) {
+            world.clock.after(
+                    world.random.nextInt(40), () -> brokers.get(brokerId).apply(next));
+        }
+    }
+}

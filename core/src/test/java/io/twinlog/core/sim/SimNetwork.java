@@ -1,0 +1,155 @@
+package io.twinlog.core.sim;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.flip.DriverCalls;
+import io.twinlog.core.lease.LeaseCalls;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+
+/** Delays, loses and repeats messages, and cuts lines one way or both. A request may arrive long after its timeout. */
+final class SimNetwork {
+    static final CompletionException SILENCE = new CompletionException(new NoAnswer("timed out"));
+
+    private final World world;
+    private final Map<String, Map<String, Long>> cutUntil = new HashMap<>();
+    private final double lateShare;
+    private final double lostShare;
+
+    SimNetwork(World world) {
+        this.world = world;
+        lateShare = world.pick(0.0, 0.01, 0.05, 0.2);
+        lostShare = world.pick(0.0, 0.0, 0.02);
+    }
+
+    void cut(String fromSite, String toSite, long millis) {
+        cutUntil.computeIfAbsent(fromSite, site -> new HashMap<>()).put(toSite, world.clock.millis() + millis);
+    }
+
+    Network from(SimBroker caller) {
+        return new Network() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <R> CompletableFuture<R> call(Address to, Call<R> call, Duration timeout) {
+                CompletableFuture<Object> answer = new CompletableFuture<>();
+                world.clock.after(timeout.toMillis(), () -> {
+                    if (!answer.isDone()) {
+                        caller.run(() -> timeOut(call, answer));
+                    }
+                });
+                send(
+                        caller,
+                        to,
+                        call,
+                        (result, failure) -> caller.run(() -> {
+                            if (failure != null) {
+                                answer.completeExceptionally(failure);
+                            } else if (answer.complete(result)) {
+                                world.promises.checkWriters();
+                            }
+                        }));
+                return (CompletableFuture<R>) answer;
+            }
+        };
+    }
+
+    private void timeOut(Call<?> call, CompletableFuture<Object> answer) {
+        if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
+                || (call instanceof DriverCalls.ConfirmView && world.weakened(Weakening.SILENCE_CONFIRMS_LINK))) {
+            answer.complete(Done.DONE);
+        }
+        answer.completeExceptionally(SILENCE);
+    }
+
+    private void send(SimBroker caller, Address to, Call<?> call, BiConsumer<Object, Throwable> reply) {
+        SimCluster own = caller.cluster;
+        if (to instanceof Address.Witness address) {
+            SimWitness witness = world.witnesses.get(address.url());
+            between(own.id, witness.url, () -> {
+                if (witness.answers()) {
+                    Object result = witness.serve(call);
+                    between(witness.url, own.id, () -> reply.accept(result, null));
+                }
+            });
+        } else if (to instanceof Address.Peer) {
+            SimCluster peer = own.peer();
+            between(
+                    own.id,
+                    peer.id,
+                    () -> enter(peer, call, (result, failure) -> {
+                        if (result instanceof LeaseCalls.Grant grant && grant.granted()) {
+                            peer.lastGrantMillis = world.clock.millis();
+                        }
+                        between(peer.id, own.id, () -> reply.accept(result, failure));
+                    }));
+        } else if (to instanceof Address.Controller) {
+            within(caller, caller, () -> {
+                if (own.controllerAnswers()) {
+                    Object result = own.serve(call);
+                    within(caller, caller, () -> reply.accept(result, null));
+                }
+            });
+        } else {
+            toBroker(caller, to instanceof Address.Broker broker ? broker.id() : caller.driverId(), call, reply);
+        }
+    }
+
+    /** A call from outside lands on any broker, which passes it to the one that it takes for the driver. */
+    void enter(SimCluster cluster, Call<?> call, BiConsumer<Object, Throwable> reply) {
+        SimBroker first = cluster.brokers.get(world.random.nextInt(cluster.brokers.size()));
+        first.run(() -> toBroker(first, first.servedAtDriver(call) ? first.driverId() : first.id, call, reply));
+    }
+
+    private void toBroker(SimBroker caller, int id, Call<?> call, BiConsumer<Object, Throwable> reply) {
+        if (id == caller.id) {
+            handle(caller, call, reply);
+        } else if (id >= 0) {
+            SimBroker callee = caller.cluster.brokers.get(id);
+            within(
+                    caller,
+                    callee,
+                    () -> handle(
+                            callee,
+                            call,
+                            (result, failure) -> within(callee, caller, () -> reply.accept(result, failure))));
+        }
+    }
+
+    private void handle(SimBroker broker, Call<?> call, BiConsumer<Object, Throwable> reply) {
+        broker.execute(() -> broker.handle(call).whenComplete((result, failure) -> {
+            world.promises.answered(call, failure);
+            reply.accept(result, failure);
+        }));
+    }
+
+    private void between(String fromSite, String toSite, Runnable arrive) {
+        if (world.calm || cutUntil.getOrDefault(fromSite, Map.of()).getOrDefault(toSite, 0L) <= world.clock.millis()) {
+            carry(30, lateShare, arrive);
+        }
+    }
+
+    private void within(SimBroker one, SimBroker other, Runnable arrive) {
+        if (world.clock.millis() >= Math.max(one.strandedUntil, other.strandedUntil)) {
+            carry(10, lateShare / 5, arrive);
+        }
+    }
+
+    private void carry(int usualMillis, double late, Runnable arrive) {
+        double dice = world.calm ? 1 : world.random.nextDouble();
+        if (dice < late) {
+            world.clock.after(world.random.nextInt(25_000), arrive);
+        }
+        // Half of the late messages are copies of one that was on time.
+        if (dice >= late + lostShare || dice < late / 2) {
+            world.clock.after(1 + world.random.nextInt(usualMillis), arrive);
+        }
+    }
+}

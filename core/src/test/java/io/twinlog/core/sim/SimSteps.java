@@ -1,0 +1,160 @@
+package io.twinlog.core.sim;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.report.PartitionLag;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Stands in for the components that serve the driver's steps. A partition, and a coordinator's partition, is led by the
+ * live broker that its index selects.
+ */
+final class SimSteps {
+    private static final int PARTITIONS = SimBroker.TOPIC.partitions();
+
+    private final World world;
+    /** Until then the last partition has no leader on either cluster. */
+    long leaderlessUntil;
+
+    SimSteps(World world) {
+        this.world = world;
+    }
+
+    CompletableFuture<?> run(SimBroker broker, Call<?> step) {
+        CompletableFuture<Done> worked = new CompletableFuture<>();
+        int millis = !world.calm && world.random.nextInt(12) == 0 ? world.random.nextInt(5000) : 40;
+        broker.schedule(Duration.ofMillis(millis), () -> worked.complete(Done.DONE));
+        return worked.thenApply(done -> answer(broker, step));
+    }
+
+    private Object answer(SimBroker broker, Call<?> call) {
+        if (call instanceof Steps.InspectForLink inspect) {
+            Link link = broker.view.link();
+            int band = link != null && link.spec().id().equals(inspect.spec().id())
+                    ? link.generation()
+                    : world.promises.highestGeneration + 1;
+            return new Steps.Inspection(broker.cluster.id, band, List.of(SimBroker.TOPIC), Map.of());
+        }
+        if (call instanceof Operator.Status) {
+            long lagMs = world.calm ? 0 : world.pick(0, 0, 0, 5000);
+            List<PartitionLag> lags = List.of(new PartitionLag(SimBroker.TOPIC.name(), 0, lagMs, lagMs));
+            return new LinkStatus(
+                    "",
+                    "",
+                    "",
+                    "",
+                    Phase.FOLLOWING,
+                    0,
+                    true,
+                    false,
+                    null,
+                    null,
+                    lagMs,
+                    1,
+                    PARTITIONS,
+                    lags,
+                    Map.of(),
+                    List.of(),
+                    List.of());
+        }
+        if (call instanceof Steps.PrepareLink) {
+            return Done.DONE;
+        }
+        Link link = broker.view.link();
+        if (link == null || !link.at().equals(versionOf(call))) {
+            throw SimNetwork.SILENCE;
+        }
+        Set<Integer> led = led(broker);
+        led.forEach(index -> world.promises.stepDone(broker.cluster, link, call, index));
+        if (call instanceof Steps.TakeFinalPoint) {
+            return positions(Set.of(0, 1, 2), world.promises.written(link.generation()));
+        }
+        if (call instanceof Steps.AdoptFinalPoint adopt) {
+            return adopt(broker.cluster, link, adopt.point());
+        }
+        if (call instanceof Steps.CutPartitions cut) {
+            led.removeIf(index ->
+                    isLeaderless(index) || (cut.only() != null && !cut.only().contains(partition(index))));
+            int old = link.state().ticket().generation() - 1;
+            return new Steps.Cut(positions(led, world.promises.copied(old)), List.of(), List.of());
+        }
+        if (call instanceof Steps.ReconcileTopics || call instanceof Steps.ReconcilePartitions) {
+            Set<PartitionId> done = led.stream().map(SimSteps::partition).collect(Collectors.toSet());
+            return new Steps.Reconciled(done, List.of());
+        }
+        if (call instanceof Steps.AwaitUsablePoint && !writerIsOpen(broker.cluster.peer(), link)) {
+            throw SimNetwork.SILENCE;
+        }
+        return call instanceof Steps.SettleGroups
+                        || call instanceof Steps.SettleTransactions
+                        || call instanceof Steps.ReconcileGroups
+                        || call instanceof Steps.RetireTransactions
+                ? new Steps.Coordinated(led, PARTITIONS, List.of())
+                : Done.DONE;
+    }
+
+    private Done adopt(SimCluster standby, Link link, Positions point) {
+        world.promises.copy(link.generation(), point.get(partition(0)).offset());
+        if (world.weakened(Weakening.ABORT_ON_TIMEOUT) && link.equals(standby.link())) {
+            Order order = new Order(world.randomId(), FlipReport.Kind.SWITCHOVER, "", false, 0, Map.of());
+            standby.store(SimCluster.forced(link, Phase.PROMOTING, Arming.SOLO, order), standby.image.attachments());
+        }
+        return Done.DONE;
+    }
+
+    private static boolean writerIsOpen(SimCluster writer, Link standby) {
+        return !writer.dead
+                && writer.link() != null
+                && writer.link().spec().id().equals(standby.spec().id());
+    }
+
+    private boolean isLeaderless(int index) {
+        return index == PARTITIONS - 1 && world.clock.millis() < leaderlessUntil;
+    }
+
+    private static Set<Integer> led(SimBroker broker) {
+        List<Integer> live = List.copyOf(broker.view.live());
+        Set<Integer> led = new TreeSet<>();
+        for (int index = 0; index < PARTITIONS && !live.isEmpty(); index++) {
+            if (live.get(index % live.size()) == broker.id) {
+                led.add(index);
+            }
+        }
+        return led;
+    }
+
+    /** Every step names the link's version first. */
+    private static Object versionOf(Call<?> step) {
+        try {
+            return step.getClass().getMethod("link").invoke(step);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static PartitionId partition(int index) {
+        return new PartitionId(SimBroker.TOPIC.id(), index);
+    }
+
+    private static Positions positions(Set<Integer> indexes, long offset) {
+        return new Positions(
+                indexes.stream().collect(Collectors.toMap(SimSteps::partition, index -> new Position(offset, 0))));
+    }
+}

@@ -1,0 +1,73 @@
+package io.twinlog.core.sim;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.lease.LeaseCalls.AskWitness;
+import io.twinlog.core.lease.LeaseCalls.Grant;
+import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.lease.WitnessLedger;
+import io.twinlog.core.link.Ticket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** A witness's process, with the real ledger in it. */
+final class SimWitness {
+    final String url;
+    long downUntil;
+    long lastGrantMillis;
+    private final World world;
+    private final List<TellWitness> introductions = new ArrayList<>();
+    private WitnessLedger ledger;
+
+    SimWitness(World world, String url) {
+        this.world = world;
+        this.url = url;
+        restart(0);
+    }
+
+    void restart(long downMillis) {
+        ledger = new WitnessLedger(world::randomId);
+        downUntil = world.clock.millis() + downMillis;
+        lastGrantMillis = Long.MIN_VALUE / 2;
+        if (!introductions.isEmpty() && world.random.nextBoolean()) {
+            // The network may hold a copy of any message for any time.
+            TellWitness old = introductions.get(world.random.nextInt(introductions.size()));
+            world.clock.after(downMillis, () -> serve(old));
+        }
+    }
+
+    boolean answers() {
+        return world.clock.millis() >= downUntil;
+    }
+
+    Object serve(Call<?> call) {
+        if (call instanceof AskWitness ask) {
+            Grant grant = ledger.ask(ask);
+            lastGrantMillis = grant.granted() ? world.clock.millis() : lastGrantMillis;
+            return grant;
+        }
+        TellWitness told = (TellWitness) call;
+        if (told.boot() != null) {
+            introductions.add(told);
+        }
+        if (world.weakened(Weakening.STALE_HELLO) && told.boot() != null) {
+            return ledger.tell(retold(told, told.floor(), ledger.tell(told).boot()));
+        }
+        if (world.weakened(Weakening.WITNESS_SEALED_FIRST)
+                && told.boot() == null
+                && world.sealedEarly.contains(told.floor())) {
+            return ledger.tell(retold(told, Ticket.LOWEST, null));
+        }
+        return ledger.tell(told);
+    }
+
+    void sealEarly(SimCluster standby) {
+        Ticket next = new Ticket(standby.link().generation() + 1, 0);
+        ledger.tell(retold(TellWitness.of(standby.link(), standby.id, null), next, null));
+        world.sealedEarly.add(next);
+    }
+
+    private static TellWitness retold(TellWitness told, Ticket floor, UUID boot) {
+        return new TellWitness(told.seat(), told.clusterId(), floor, told.alone(), boot);
+    }
+}

@@ -1,0 +1,27 @@
+package io.twinlog.core.sim;
+
+/**
+ * A weaker reading of one rule. Each is made by having the simulated world misbehave on the real code's behalf, so the
+ * product holds no switch for any of them.
+ */
+enum Weakening {
+    NONE,
+    /** The standby opens once it holds the final point, while the writer may still reopen on its timeout. */
+    ABORT_ON_TIMEOUT,
+    /** A writer that has not armed its standby writes without a lease. */
+    LEASELESS,
+    /** The old writer counts as armed as soon as it has handed over. */
+    PROMOTABLE_AT_HANDOVER,
+    /** A restarted witness believes an introduction that was meant for an earlier boot. */
+    STALE_HELLO,
+    /** The witness is sealed before the standby's own seal is committed, and not again. */
+    WITNESS_SEALED_FIRST,
+    /** The wait counts from the last grant in memory, which a restart loses. */
+    NO_WAIT,
+    /** A deposed controller answers reads. */
+    DEPOSED_GRANTS,
+    /** A switchover takes a broker that does not answer to be fenced. */
+    SILENCE_CONFIRMS_FENCE,
+    /** A new link or witness is armed although a broker has not heard of it. */
+    SILENCE_CONFIRMS_LINK
+}

@@ -1,0 +1,148 @@
+package io.twinlog.core.sim;
+
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Ticket;
+import io.twinlog.core.store.Json;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One run: two clusters and two witnesses go through a storm of faults and commands, then heal. All from one seed. */
+final class World {
+    static final long STORM_MILLIS = 70_000;
+    static final String FIRST_WITNESS = "witness-1";
+    static final String SECOND_WITNESS = "witness-2";
+
+    /** Longer than any message is late, and than any switchover's timeout. */
+    private static final long QUIET_MILLIS = 26_000;
+
+    private static final long HEALING_MILLIS = 120_000;
+
+    final Clock clock = new Clock();
+    final SplittableRandom random;
+    final Promises promises = new Promises(this);
+    final SimSteps steps = new SimSteps(this);
+    final SimNetwork network;
+    final SimOperator operator;
+    final Faults faults;
+    final SimCluster east = new SimCluster(this, "east", true);
+    final SimCluster west = new SimCluster(this, "west", false);
+    final Map<String, SimWitness> witnesses = new TreeMap<>();
+    final Set<Ticket> sealedEarly = new HashSet<>();
+    boolean calm;
+
+    private final Weakening weakening;
+    private final Consumer<String> trace;
+    private final Map<String, Object> decoded = new HashMap<>();
+
+    /** @param trace takes each thing that happens; null to run faster */
+    World(long seed, Weakening weakening, Consumer<String> trace) {
+        this.weakening = weakening;
+        this.trace = trace;
+        random = new SplittableRandom(seed);
+        network = new SimNetwork(this);
+        operator = new SimOperator(this);
+        faults = new Faults(this);
+        List.of(FIRST_WITNESS, SECOND_WITNESS).forEach(url -> witnesses.put(url, new SimWitness(this, url)));
+    }
+
+    Promises run() {
+        east.start();
+        west.start();
+        heartbeats();
+        operator.repair(east);
+        operator.start();
+        clock.after(pick(0, 5000, 5000), faults::start);
+        if (random.nextInt(6) == 0) {
+            clock.after(random.nextLong(STORM_MILLIS), () -> {
+                operator.mourned = anyCluster();
+                faults.disaster(operator.mourned);
+            });
+        }
+        clock.runFor(STORM_MILLIS);
+        if (promises.violation == null) {
+            heal();
+        }
+        promises.checkAtEnd();
+        return promises;
+    }
+
+    private void heal() {
+        note(() -> "the storm ends");
+        calm = true;
+        operator.mourned = null;
+        faults.revive(east);
+        faults.revive(west);
+        while (clock.millis() < STORM_MILLIS + QUIET_MILLIS || !(leads(east) || leads(west))) {
+            if (clock.millis() > STORM_MILLIS + HEALING_MILLIS) {
+                promises.fail(Promises.Invariant.CONVERGES, "east has " + east.link() + ", and west " + west.link());
+                return;
+            }
+            operator.repair(east);
+            operator.repair(west);
+            clock.runFor(2000);
+        }
+    }
+
+    private boolean leads(SimCluster writer) {
+        Link link = writer.link();
+        Link standby = writer.peer().link();
+        Cuts cuts = promises.cuts(writer.image);
+        return link != null
+                && standby != null
+                && link.phase() == Phase.WRITING
+                && standby.state().promotable()
+                && standby.state().ticket().equals(link.state().ticket())
+                && (cuts == null || cuts.pending().isEmpty())
+                && !writer.image.attachments().containsKey("outbox")
+                && !writer.peer().image.attachments().containsKey("outbox")
+                && writer.brokers.stream().allMatch(SimBroker::acceptsWrites)
+                && writer.peer().brokers.stream().noneMatch(SimBroker::acceptsWrites);
+    }
+
+    private void heartbeats() {
+        east.checkHeartbeats();
+        west.checkHeartbeats();
+        clock.after(1000, this::heartbeats);
+    }
+
+    boolean weakened(Weakening rule) {
+        return weakening == rule;
+    }
+
+    SimCluster anyCluster() {
+        return random.nextBoolean() ? east : west;
+    }
+
+    SimWitness witnessOf(Link link) {
+        return witnesses.get(link.spec().witness());
+    }
+
+    @SafeVarargs
+    final <T> T pick(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    UUID randomId() {
+        return new UUID(random.nextLong(), random.nextLong());
+    }
+
+    <T> T decode(String json, Class<T> type) {
+        return type.cast(decoded.computeIfAbsent(json, text -> Json.read(text, type)));
+    }
+
+    void note(Supplier<String> event) {
+        if (trace != null) {
+            trace.accept(clock.millis() + " " + event.get());
+        }
+    }
+}
