@@ -46,11 +46,12 @@ final class Following {
     }
 
     void step(Link link) {
-        if (!dismissed) {
-            dismissed = coordinator.run(this::dismiss);
-        }
         boolean atEnd = reader.read(link, POLL);
         if (reader.describes(generation)) {
+            // Not before the new writer's mark: until it is promoted, it would mirror the dismissal.
+            if (!dismissed) {
+                dismissed = coordinator.run(this::dismiss);
+            }
             copy(link);
             if (atEnd) {
                 currentNanos = System.nanoTime();

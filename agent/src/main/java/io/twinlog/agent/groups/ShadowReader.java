@@ -15,6 +15,7 @@ import io.twinlog.core.link.Shadow;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -29,32 +30,36 @@ import org.jspecify.annotations.Nullable;
 final class ShadowReader {
     private final Broker broker;
     private final PartitionId inPoint;
-    private final LogTail tail;
+    private final Supplier<LogTail> fromStart;
     private final String marks;
     private final Set<String> shareGroups = ConcurrentHashMap.newKeySet();
     private GroupLedger<CoordinatorRecord> ledger = new GroupLedger<>();
+    private LogTail tail;
     private long nextOffset;
     private boolean reachedEnd;
 
     ShadowReader(Broker broker, LinkSpec link, int index) {
         this.broker = broker;
         inPoint = new PartitionId(Shadow.OFFSETS.pointId(), index);
-        tail = new LogTail(broker, Shadow.OFFSETS.topic(link), index);
+        fromStart = () -> new LogTail(broker, Shadow.OFFSETS.topic(link), index);
+        tail = fromStart.get();
         marks = GroupMark.group(link);
     }
 
     /** Reads the next chunk, and returns whether that was all there is. A truncated shadow begins a new ledger. */
     boolean read(Link link, Duration wait) {
         LogTail.Chunk chunk = tail.next(reachedEnd ? wait : Duration.ZERO);
-        if (chunk.restarted()) {
+        chunk.batches().forEach(this::apply);
+        ledger.release(marker -> covers(link, marker));
+        if (chunk.restarted() || ledger.isOutdated()) {
+            tail = fromStart.get();
             ledger = new GroupLedger<>();
             shareGroups.clear();
             reachedEnd = false;
+            return false;
         }
-        chunk.batches().forEach(this::apply);
         nextOffset = chunk.nextOffset();
         reachedEnd |= chunk.atEnd();
-        ledger.release(marker -> covers(link, marker));
         return chunk.atEnd();
     }
 

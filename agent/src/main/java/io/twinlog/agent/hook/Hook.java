@@ -182,6 +182,67 @@ enum Hook {
     SEEK_BOUND("kafka.cluster.Partition", "fetchOffsetForTimestamp", 5, "point.PointAdvice$Seek"),
 
     // Groups.
+    /** Fences and clamps a commit. */
+    OFFSET_COMMIT(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard", "commitOffset", 2, "groups.GroupAdvice$Change"),
+    /** Fences and clamps a commit in a transaction. */
+    TRANSACTIONAL_OFFSET_COMMIT(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "commitTransactionalOffset",
+            2,
+            "groups.GroupAdvice$Change"),
+    /** Fences the deletion of offsets. */
+    OFFSET_DELETE(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "deleteOffsets",
+            2,
+            "groups.GroupAdvice$Change"),
+    /** Fences the deletion of groups. */
+    GROUP_DELETE(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard", "deleteGroups", 2, "groups.GroupAdvice$Change"),
+    /** Gives out no offset that may lie beyond a cut. */
+    OFFSET_FETCH(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard", "fetchOffsets", 2, "groups.GroupAdvice$Fetch"),
+    /** Holds membership still during a flip, as do the next five. */
+    CLASSIC_JOIN(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "classicGroupJoin",
+            4,
+            "groups.GroupAdvice$Member"),
+    CLASSIC_SYNC(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "classicGroupSync",
+            3,
+            "groups.GroupAdvice$Member"),
+    CLASSIC_HEARTBEAT(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "classicGroupHeartbeat",
+            2,
+            "groups.GroupAdvice$Member"),
+    CLASSIC_LEAVE(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "classicGroupLeave",
+            2,
+            "groups.GroupAdvice$Member"),
+    CONSUMER_HEARTBEAT(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "consumerGroupHeartbeat",
+            2,
+            "groups.GroupAdvice$Member"),
+    STREAMS_HEARTBEAT(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "streamsGroupHeartbeat",
+            2,
+            "groups.GroupAdvice$Member"),
+    /** Keeps mirrored offsets from expiring on the standby. */
+    OFFSET_EXPIRY(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard",
+            "cleanupGroupMetadata",
+            0,
+            "groups.GroupAdvice$Expire"),
+    /** Hides the group that holds a link's marks. */
+    GROUP_LIST(
+            "org.apache.kafka.coordinator.group.GroupCoordinatorShard", "listGroups", 3, "groups.GroupAdvice$Listing"),
 
     // Producers and following clients.
     /** Refuses a client's write unless this cluster is the writer. */

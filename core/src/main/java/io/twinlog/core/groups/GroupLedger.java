@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param <R> a membership record, which the ledger does not look into
  */
 public final class GroupLedger<R> {
+    /** Bounds the memory that a stalled recovery point can cost. */
+    static final int MAX_DECIDED = 20_000;
+
     private record Key(String group, Slot slot) {}
 
     private record Written(Commit commit, long logOffset, boolean transactional) {}
@@ -34,6 +37,7 @@ public final class GroupLedger<R> {
     private final Map<Long, Map<Key, Written>> open = new HashMap<>();
     private final Deque<Decided> decided = new ArrayDeque<>();
     private Set<String> changed = new HashSet<>();
+    private boolean overflowed;
 
     public void commit(String group, Slot slot, Commit commit, long logOffset) {
         put(new Key(group, slot), new Written(commit, logOffset, false));
@@ -47,7 +51,10 @@ public final class GroupLedger<R> {
     public void endTransaction(long producerId, boolean committed, Position marker) {
         Map<Key, Written> written = open.remove(producerId);
         if (written != null && committed) {
-            decided.add(new Decided(marker, written));
+            overflowed |= decided.size() >= MAX_DECIDED;
+            if (!overflowed) {
+                decided.add(new Decided(marker, written));
+            }
         }
     }
 
@@ -73,6 +80,14 @@ public final class GroupLedger<R> {
         while (!decided.isEmpty() && covered.test(decided.peek().marker())) {
             decided.remove().offsets().forEach(this::put);
         }
+    }
+
+    /**
+     * Whether the ledger must be built again. Transactions beyond the bound are dropped, which is right for as long as
+     * the point has not even covered those before them.
+     */
+    public boolean isOutdated() {
+        return overflowed && decided.isEmpty();
     }
 
     /** The groups whose offsets have changed since the last call. */

@@ -64,6 +64,21 @@ class GroupLedgerTest {
     }
 
     @Test
+    void aStalledPointCostsBoundedMemoryAndThenARebuild() {
+        for (int i = 0; i <= GroupLedger.MAX_DECIDED; i++) {
+            ledger.commitInTransaction(7, "g", SLOT, commit(i, 1), 2L * i);
+            ledger.endTransaction(7, true, new Position(2L * i + 1, 1));
+        }
+
+        ledger.release(marker -> marker.offset() < 10);
+        assertThat(offset("g")).isEqualTo(4);
+        assertThat(ledger.isOutdated()).isFalse();
+
+        ledger.release(marker -> true);
+        assertThat(ledger.isOutdated()).isTrue();
+    }
+
+    @Test
     void membershipKeepsTheOrderOfACompactedLog() {
         ledger.membership("g", "epoch", "epoch 1");
         ledger.membership("g", "a", "member a");

@@ -1,0 +1,45 @@
+# Never serving an offset beyond the cut
+
+## Problem
+
+A group at 1,000 on a log cut at 900 silently skips a hundred new records. In the client experiments that preceded the
+design, 7 of 16 running consumers committed their stale offset to the new writer before they found the truncation, and
+librdkafka skipped from such a commit even when it had an epoch. The options below were weighed by reasoning; only the chosen
+ones were built.
+
+## Knowing that a coordinator has settled
+
+A coordinator that loads after the flip must not serve unclamped offsets, and must not settle twice either: that would
+put the old writer's offsets on top of new commits.
+
+| Option | Why not |
+|---|---|
+| Open the link only when all coordinators have settled | One offline partition of `__consumer_offsets` would hold up the whole failover |
+| List the settled coordinators in the link's state | Two logs with no order between them: a crash between the two writes settles twice or never |
+| A record of a new type in the offsets log | Kafka without the agent would meet a record that it does not know |
+| A tombstone with a reserved key | Compaction removes it |
+
+Chosen: an ordinary offset of a reserved group, written after the records that it vouches for. It had a use that was not
+planned. It travels in the shadow, so a rejoining standby can tell when its ledger has reached the new writer's
+generation. Without that it would first have replayed that cluster's old offsets over its own.
+
+## Stale commits across several flips
+
+The stored cuts describe only the last flip. After a failover at 900 and a switchover at 1,100, a stale 1,000 is
+below the cut. Keeping every failover's cuts would grow the metadata by one entry a partition each time. The leaders
+already hold the answer in their epoch histories, so the coordinator asks them, and caches the answer for the generation.
+It asks only when the commit's generation ended in or before a failover and a later one wrote to that partition. Meanwhile
+the commit gets `COORDINATOR_LOAD_IN_PROGRESS`.
+
+## Commits with no epoch
+
+These cannot be decided: 1,000 may count lost records or new ones. Clamping always would hold a healthy consumer at the cut,
+and never clamping breaks the promise. The rule in `EpochlessCommits` clamps until the client shows that it reads here,
+for five minutes at most. Its weak spots: a client that seeks and commits without ever fetching offsets is clamped
+wrongly, and re-reads; a client that is still committing its last poll from the old writer ten seconds after its first
+stale commit is trusted wrongly, until its next poll rewinds it.
+
+## The lease before the acknowledgement
+
+Checking in the response hook would have needed to remember how each request was admitted. A coordinator's result can
+carry a future that Kafka completes just before it releases the response, so the second check hangs on that.
