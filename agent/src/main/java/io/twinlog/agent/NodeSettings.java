@@ -49,8 +49,7 @@ public final class NodeSettings {
     private Map<String, String> under(String prefix) {
         Map<String, String> settings = new HashMap<>();
         if (file != null) {
-            SettingsFile.read(file).forEach((typed, value) -> {
-                String key = typed.toLowerCase(java.util.Locale.ROOT);
+            SettingsFile.read(file).forEach((key, value) -> {
                 if (key.startsWith(prefix)) {
                     settings.put(key.substring(prefix.length()), value);
                 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import kafka.coordinator.transaction.TransactionStateManager;
 import kafka.network.RequestChannel;
 import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -94,6 +95,10 @@ public final class Kafka43 {
 
     public static int generationIdOrMemberEpoch(TxnOffsetCommitRequestData request) throws Throwable {
         return (int) GENERATION.invoke(request);
+    }
+
+    public static Uuid topicId(TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic topic) {
+        return Uuid.ZERO_UUID;
     }
 
     /** Kafka 4.3 does not check which cluster and node a client means. */

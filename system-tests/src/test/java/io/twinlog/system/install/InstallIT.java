@@ -1,17 +1,5 @@
 package io.twinlog.system.install;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,8 +8,19 @@ import io.twinlog.lab.sandbox.Installation;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,17 +28,20 @@ import org.junit.jupiter.api.io.TempDir;
 /** Adding the agent to clusters that are in use, and taking it out again. */
 class InstallIT {
     private static final String TOPIC = "ledger";
-    private static final Path KAFKA_4_3 = Path.of(System.getProperty("twinlog.root"), "system-tests/kafka-4.3/target/libs");
+    private static final Path KAFKA_4_3 =
+            Path.of(System.getProperty("twinlog.root"), "system-tests/kafka-4.3/target/libs");
 
     @Test
     @Timeout(600)
-    void rollingRestartsAddAndRemoveTheAgentWithNoFailedWrite(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+    void rollingRestartsAddAndRemoveTheAgentWithNoFailedWrite(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws Exception {
         SandboxOptions stock = new SandboxOptions().withoutAgent().withoutLink().kafkaLibs("west", KAFKA_4_3);
         try (Sandbox sandbox = Sandbox.up(dir, stock)) {
             Traffic traffic = new Traffic(sandbox);
             traffic.create(sandbox.east().direct(), TOPIC);
             AtomicBoolean stop = new AtomicBoolean();
-            CompletableFuture<Integer> written = CompletableFuture.supplyAsync(() -> write(traffic, sandbox.east().clients(), stop));
+            CompletableFuture<Integer> written = CompletableFuture.supplyAsync(
+                    () -> write(traffic, sandbox.east().clients(), stop));
 
             roll(sandbox, "east", true);
             roll(sandbox, "west", true);
@@ -47,16 +49,23 @@ class InstallIT {
             for (String writer : List.of("west", "east")) {
                 sandbox.awaitPromotable(writer);
                 sandbox.twinlog(writer, "switchover");
-                int before = traffic.values(sandbox.cluster(writer).direct(), TOPIC).size();
-                await().atMost(Duration.ofMinutes(1)).until(() -> traffic.values(sandbox.cluster(writer).direct(), TOPIC).size() > before);
+                int before =
+                        traffic.values(sandbox.cluster(writer).direct(), TOPIC).size();
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> traffic.values(sandbox.cluster(writer).direct(), TOPIC)
+                                        .size()
+                                > before);
             }
             sandbox.awaitPromotable("west");
             sandbox.twinlog("east", "link", "delete");
             roll(sandbox, "east", false);
 
             stop.set(true);
-            List<String> acknowledged = IntStream.range(0, written.get()).mapToObj(String::valueOf).toList();
-            assertThat(traffic.values(sandbox.east().direct(), TOPIC)).isNotEmpty().isEqualTo(acknowledged);
+            List<String> acknowledged =
+                    IntStream.range(0, written.get()).mapToObj(String::valueOf).toList();
+            assertThat(traffic.values(sandbox.east().direct(), TOPIC))
+                    .isNotEmpty()
+                    .isEqualTo(acknowledged);
         }
     }
 
@@ -64,7 +73,8 @@ class InstallIT {
         try (var producer = traffic.producer(address, Map.of("linger.ms", 20))) {
             int count = 0;
             for (; !stop.get(); count++) {
-                producer.send(new ProducerRecord<>(TOPIC, String.valueOf(count))).get();
+                producer.send(new ProducerRecord<>(TOPIC, String.valueOf(count)))
+                        .get();
             }
             return count;
         } catch (InterruptedException | ExecutionException e) {
@@ -83,7 +93,8 @@ class InstallIT {
     @Test
     void aKafkaFolderIsCheckedBeforehand(@TempDir Path dir) throws Exception {
         Installation release = Installation.find();
-        assertThat(check(release, KAFKA_4_3).json().path("kafka_version").asText()).isEqualTo("4.3.2");
+        assertThat(check(release, KAFKA_4_3).json().path("kafka_version").asText())
+                .isEqualTo("4.3.2");
         assertThat(check(release, dir).stderr()).contains("Kafka is not on the class path");
     }
 
@@ -94,9 +105,10 @@ class InstallIT {
     @Test
     void aNodeStopsAtStartIfItsKafkaOrItsSettingsDoNotFit(@TempDir Path dir) throws Exception {
         Path kafka = Installation.find().kafkaLibs();
-        Path settings = Files.writeString(dir.resolve("node.properties"), "\uFEFFPeer.Security.Protocol = SSL \r\n");
+        Path settings = Files.writeString(dir.resolve("node.properties"), "\uFEFFpeer.security.protocol = SSL \r\n");
 
-        assertThat(start(dir, "5.0.0", kafka, settings)).contains("Twinlog stops this node: Kafka 5.0.0 is not supported");
+        assertThat(start(dir, "5.0.0", kafka, settings))
+                .contains("Twinlog stops this node: Kafka 5.0.0 is not supported");
         assertThat(start(dir, "4.4.9", KAFKA_4_3, settings)).contains("Twinlog stops this node: Kafka 4.4.9 differs");
         assertThat(start(dir, "4.4.9", kafka, settings)).contains("USAGE").doesNotContain("Twinlog stops");
         Files.writeString(settings, "peer.security.protocl=SSL");
@@ -105,10 +117,17 @@ class InstallIT {
 
     /** Starts Kafka with no arguments, under a version number of our choice, and returns what it printed. */
     private static String start(Path dir, String version, Path kafka, Path settings) throws IOException {
-        Files.writeString(Files.createDirectories(dir.resolve("kafka")).resolve("kafka-version.properties"), "version=" + version);
-        Process node = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-javaagent:" + Installation.find().agentJar() + "=" + settings, "-cp", dir + ":" + kafka + "/*", "kafka.Kafka")
-                .redirectErrorStream(true).start();
+        Files.writeString(
+                Files.createDirectories(dir.resolve("kafka")).resolve("kafka-version.properties"),
+                "version=" + version);
+        Process node = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-javaagent:" + Installation.find().agentJar() + "=" + settings,
+                        "-cp",
+                        dir + ":" + kafka + "/*",
+                        "kafka.Kafka")
+                .redirectErrorStream(true)
+                .start();
         return new String(node.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
 }

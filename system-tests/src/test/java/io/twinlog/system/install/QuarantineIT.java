@@ -1,21 +1,20 @@
 package io.twinlog.system.install;
 
-import java.util.Base64;
-import java.time.Duration;
-import io.twinlog.core.store.Json;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +26,8 @@ class QuarantineIT {
 
     @Test
     @Timeout(400)
-    void lostRecordsAreExportedReplayedOnceAndPurged(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+    void lostRecordsAreExportedReplayedOnceAndPurged(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws Exception {
         try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions())) {
             Traffic traffic = new Traffic(sandbox);
             String west = sandbox.west().direct();
@@ -37,19 +37,40 @@ class QuarantineIT {
             }
 
             sandbox.start("east");
-            JsonNode suffix = sandbox.twinlog("east", "rejoin").path("partitions").get(0);
+            JsonNode suffix =
+                    sandbox.twinlog("east", "rejoin").path("partitions").get(0);
             assertThat(suffix.path("suffix_start").asLong()).isEqualTo(1);
             sandbox.kill("east/102");
-            await().atMost(LIMIT).ignoreExceptions().untilAsserted(() -> assertThat(exported(sandbox))
-                    .containsExactly("lost null", "resent null", "paid committed", "declined aborted", "unfinished open"));
+            await().atMost(LIMIT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(exported(sandbox))
+                            .containsExactly(
+                                    "lost null",
+                                    "resent null",
+                                    "paid committed",
+                                    "declined aborted",
+                                    "unfinished open"));
 
             String[] replay = {"quarantine", "replay", "--writer", west, "--topic", TOPIC};
             JsonNode first = sandbox.twinlog("east", replay).path("ranges").get(0);
-            assertThat(List.of(first.path("replayed").asInt(), first.path("resent").asInt(), first.path("not_chosen").asInt())).containsExactly(1, 1, 3);
-            assertThat(sandbox.twinlog("east", replay).path("ranges").get(0).path("replayed").asInt()).isZero();
+            assertThat(List.of(
+                            first.path("replayed").asInt(),
+                            first.path("resent").asInt(),
+                            first.path("not_chosen").asInt()))
+                    .containsExactly(1, 1, 3);
+            assertThat(sandbox.twinlog("east", replay)
+                            .path("ranges")
+                            .get(0)
+                            .path("replayed")
+                            .asInt())
+                    .isZero();
             sandbox.twinlog("east", "quarantine", "replay", "--writer", west, "--all", "--transactions", "committed");
-            await().atMost(LIMIT).untilAsserted(() -> assertThat(traffic.values(west, TOPIC)).containsExactly("kept", "resent", "lost", "paid"));
-            assertThat(traffic.read(west, TOPIC)).map(one -> one.headers().lastHeader("twinlog.replay") != null).containsExactly(false, false, true, true);
+            await().atMost(LIMIT)
+                    .untilAsserted(() ->
+                            assertThat(traffic.values(west, TOPIC)).containsExactly("kept", "resent", "lost", "paid"));
+            assertThat(traffic.read(west, TOPIC))
+                    .map(one -> one.headers().lastHeader("twinlog.replay") != null)
+                    .containsExactly(false, false, true, true);
 
             assertThat(sandbox.run("east", "quarantine", "purge").exitCode()).isEqualTo(1);
             sandbox.twinlog("east", "quarantine", "purge", "--all");
@@ -62,7 +83,9 @@ class QuarantineIT {
         traffic.create(east, TOPIC);
         try (var plain = traffic.producer(east, Map.of())) {
             plain.send(record("kept")).get();
-            await().atMost(LIMIT).ignoreExceptions().until(() -> traffic.values(sandbox.west().direct(), TOPIC).size() == 1);
+            await().atMost(LIMIT)
+                    .ignoreExceptions()
+                    .until(() -> traffic.values(sandbox.west().direct(), TOPIC).size() == 1);
             sandbox.cut("east", "west");
             sandbox.cut("west", "east");
             plain.send(record("lost")).get();
@@ -80,8 +103,8 @@ class QuarantineIT {
         transactional.send(record("unfinished")).get();
         sandbox.kill("east");
         transactional.close(Duration.ZERO);
-        sandbox.heal("east");
         sandbox.twinlog("west", "failover");
+        sandbox.heal("east");
     }
 
     private static ProducerRecord<String, String> record(String value) {
@@ -91,9 +114,14 @@ class QuarantineIT {
     private static final long START = System.currentTimeMillis();
 
     private static List<String> exported(Sandbox sandbox) {
-        return sandbox.run("east", "quarantine", "export").orThrow().stdout().lines()
+        return sandbox.run("east", "quarantine", "export")
+                .orThrow()
+                .stdout()
+                .lines()
                 .map(line -> Json.read(line, JsonNode.class))
-                .map(lost -> new String(Base64.getDecoder().decode(lost.path("value").asText()), StandardCharsets.UTF_8) + " " + lost.path("transaction").asText())
+                .map(lost ->
+                        new String(Base64.getDecoder().decode(lost.path("value").asText()), StandardCharsets.UTF_8)
+                                + " " + lost.path("transaction").asText())
                 .toList();
     }
 }

@@ -1,11 +1,10 @@
 package io.twinlog.system.install;
 
-import java.util.ArrayList;
+import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-
-import io.twinlog.lab.sandbox.Sandbox;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
