@@ -1,0 +1,86 @@
+package io.twinlog.mirror;
+
+import java.util.ArrayList;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import java.nio.file.Path;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import java.io.UncheckedIOException;
+
+import io.twinlog.lab.sandbox.Node;
+import java.io.RandomAccessFile;
+import java.nio.file.NoSuchFileException;
+
+/** A replica's files, read without asking its broker. */
+record ReplicaFiles(Path folder) {
+    static ReplicaFiles of(Node node, TopicPartition partition) {
+        return new ReplicaFiles(Path.of(node.logDir(), partition.toString()));
+    }
+
+    private List<Path> segments() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".log")).sorted().toList();
+        }
+    }
+
+    /** All segments, joined. Empty while the replica is missing or its files are changing. */
+    byte[] bytes() {
+        ByteArrayOutputStream all = new ByteArrayOutputStream();
+        try {
+            for (Path segment : segments()) {
+                all.write(Files.readAllBytes(segment));
+            }
+            return all.toByteArray();
+        } catch (NoSuchFileException e) {
+            return new byte[0];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Each record as key=value, or key=null. */
+    List<String> records() {
+        List<String> records = new ArrayList<>();
+        for (RecordBatch batch : MemoryRecords.readableRecords(ByteBuffer.wrap(bytes())).batches()) {
+            if (!batch.isControlBatch()) {
+                batch.forEach(record -> records.add(text(record.key()) + "=" + text(record.value())));
+            }
+        }
+        return records;
+    }
+
+    private static String text(ByteBuffer bytes) {
+        return bytes == null ? "null" : StandardCharsets.UTF_8.decode(bytes).toString();
+    }
+
+    /** "epoch offset" for each epoch's first batch, which is what the epoch file should list. */
+    List<String> epochsOfBatches() {
+        Map<Integer, String> epochs = new LinkedHashMap<>();
+        MemoryRecords.readableRecords(ByteBuffer.wrap(bytes())).batches()
+                .forEach(batch -> epochs.putIfAbsent(batch.partitionLeaderEpoch(), batch.partitionLeaderEpoch() + " " + batch.baseOffset()));
+        return List.copyOf(epochs.values());
+    }
+
+    List<String> epochFile() throws IOException {
+        return Files.readAllLines(folder.resolve("leader-epoch-checkpoint")).stream().skip(2).toList();
+    }
+
+    /** Flips the bits of one byte in the first segment. A second call mends it. */
+    void flipByte(long position) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(segments().get(0).toFile(), "rw")) {
+            file.seek(position);
+            int old = file.read();
+            file.seek(position);
+            file.write(~old);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.twinlog.mirror;
+
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.TopicPartition;
+
+import static io.twinlog.mirror.Site.eventually;
+import static io.twinlog.mirror.Site.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.ElectionType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** East writes on after the line is cut and dies, west takes over, and east comes back with one broker missing. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SuffixIT {
+    private static Sandbox sandbox;
+    private static Site east;
+    private static Site west;
+    private static TopicPartition ledger;
+    private static TopicPartition idle;
+    private static TopicPartition open;
+    private static TopicPartition expired;
+
+    @BeforeAll
+    static void leaveSuffixesOnEast(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        sandbox = Sandbox.up(folder, new SandboxOptions().setting("auto.leader.rebalance.enable", "false"));
+        east = new Site(sandbox, Sandbox.EAST);
+        west = new Site(sandbox, Sandbox.WEST);
+        Map<String, String> lenient = Map.of("min.insync.replicas", "1");
+        ledger = east.create("ledger", lenient, 102, 103);
+        idle = east.create("idle", lenient, 102, 103);
+        open = east.create("open", lenient, 102, 103);
+        expired = east.create("expired", Map.of(), 101, 102, 103);
+        List<TopicPartition> all = List.of(ledger, idle, open, expired);
+        all.forEach(partition -> east.write(partition, numbered("kept", 5)));
+        var producer = east.producer(Map.of("transactional.id", "open", "transaction.timeout.ms", 600_000));
+        producer.initTransactions();
+        producer.beginTransaction();
+        Site.send(producer, open, "open=1");
+        eventually().until(() -> all.stream().allMatch(partition -> west.offset(partition, OffsetSpec.latest()) == east.offset(partition, OffsetSpec.latest())));
+        sandbox.awaitPromotable(Sandbox.WEST);
+        sandbox.cut(Sandbox.EAST, Sandbox.WEST);
+        List.of(ledger, idle, expired).forEach(partition -> east.write(partition, numbered("suffix", 5)));
+        sandbox.kill(Sandbox.EAST);
+        producer.close(Duration.ZERO);
+    }
+
+    @AfterAll
+    static void stop() {
+        sandbox.close();
+    }
+
+    @Test
+    @Order(1)
+    void aFailoverAbortsWhatIsOpenAtTheCutAsItsDryRunForetold() {
+        JsonNode foretold = west.twinlog("failover", "--dry-run");
+
+        JsonNode report = west.twinlog("failover");
+
+        assertThat(report.path("partitions")).isEqualTo(foretold.path("partitions"));
+        assertThat(report.path("partitions").findValuesAsText("cut_offset")).containsExactlyInAnyOrder("5", "5", "5", "6");
+        assertThat(report.path("aborted_transactions")).isEqualTo(foretold.path("aborted_transactions"));
+        assertThat(report.path("aborted_transactions").findValuesAsText("first_offset")).containsExactly("5");
+        west.write(open, List.of("after=1"));
+        assertThat(west.read(open)).endsWith("kept4=4", "after=1");
+    }
+
+    @Test
+    @Order(2)
+    void aFollowerThatCrashesBeforeItsEpochFileIsWrittenRebuildsIt() throws IOException {
+        west.write(expired, numbered("new", 20));
+        int leader = west.describe(expired).leader().id();
+        int follower = leader == 203 ? 202 : 203;
+        ReplicaFiles replica = west.replica(expired, follower);
+        List<String> epochs = replica.epochsOfBatches();
+        assertThat(epochs).hasSize(2);
+
+        sandbox.kill("west/" + follower);
+        assertThat(replica.epochFile()).doesNotContain(epochs.get(1));
+        sandbox.start("west/" + follower);
+
+        assertThat(replica.epochFile()).isEqualTo(epochs);
+    }
+
+    @Test
+    @Order(3)
+    void aRejoinQuarantinesEachSuffixEvenIfRetentionHasHiddenIt() {
+        west.write(ledger, numbered("new", 8));
+        west.admin(admin -> admin.deleteRecords(Map.of(expired, org.apache.kafka.clients.admin.RecordsToDelete.beforeOffset(15))).all());
+        sandbox.heal(Sandbox.EAST);
+        sandbox.start(Sandbox.EAST);
+        eventually().until(() -> east.describe(ledger).isr().size() == 2 && east.describe(idle).isr().size() == 2 && east.describe(open).isr().size() == 2);
+        sandbox.stop("east/103");
+        JsonNode foretold = east.twinlog("rejoin", "--dry-run");
+
+        JsonNode report = east.twinlog("rejoin");
+
+        for (TopicPartition partition : List.of(ledger, idle, expired)) {
+            assertThat(Site.ranges(foretold.path("partitions"), partition)).containsExactly("5-10");
+            assertThat(Site.ranges(report.path("partitions"), partition)).containsExactly("5-10");
+            assertThat(east.quarantined(partition)).containsExactly("5-10");
+            eventually().untilAsserted(() -> assertThat(east.read(partition)).isEqualTo(west.read(partition)));
+        }
+        assertThat(east.reported("gap", expired)).containsExactly("5-15");
+    }
+
+    @Test
+    @Order(4)
+    void aReplicaThatMissedItAllBringsNoSuffixBackWhenElectedUncleanly() {
+        east.twinlog("switchover");
+        assertThat(east.replica(ledger, 103).records()).contains("suffix0=0");
+        sandbox.stop("east/102");
+        sandbox.start("east/103");
+
+        List.of(ledger, idle, open).forEach(partition -> east.elect(partition, ElectionType.UNCLEAN, 103));
+        sandbox.start("east/102");
+
+        assertThat(east.read(ledger)).isEqualTo(numbered("kept", 5));
+        assertThat(east.read(idle)).isEqualTo(numbered("kept", 5));
+        east.write(open, List.of("later=1"));
+        assertThat(east.read(open)).endsWith("kept4=4", "later=1");
+        eventually().untilAsserted(() -> assertThat(west.read(open)).endsWith("kept4=4", "later=1"));
+    }
+}
