@@ -1,20 +1,5 @@
 package io.twinlog.mirror;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-
 import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,14 +7,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,7 +36,14 @@ import org.junit.jupiter.api.io.TempDir;
 class MirroringIT {
     private static final Duration HOLD = Duration.ofSeconds(15);
     private static final Map<String, String> COMPACTED = Map.of(
-            "cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0.01", "delete.retention.ms", "0");
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "100",
+            "min.cleanable.dirty.ratio",
+            "0.01",
+            "delete.retention.ms",
+            "0");
 
     private static Sandbox sandbox;
     private static Site east;
@@ -47,13 +53,17 @@ class MirroringIT {
 
     @BeforeAll
     static void linkClustersThatHoldData(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        sandbox = Sandbox.up(folder, new SandboxOptions().rttMs(60).withoutLink()
-                .setting("socket.send.buffer.bytes", "102400")
-                .setting("auto.leader.rebalance.enable", "false")
-                .setting("log.cleaner.backoff.ms", "200")
-                .setting("log.initial.task.delay.ms", "0")
-                .setting("log.retention.check.interval.ms", "300")
-                .jvmOption("-Dtwinlog.cleaning.hold.ms=" + HOLD.toMillis()));
+        sandbox = Sandbox.up(
+                folder,
+                new SandboxOptions()
+                        .rttMs(60)
+                        .withoutLink()
+                        .setting("socket.send.buffer.bytes", "102400")
+                        .setting("auto.leader.rebalance.enable", "false")
+                        .setting("log.cleaner.backoff.ms", "200")
+                        .setting("log.initial.task.delay.ms", "0")
+                        .setting("log.retention.check.interval.ms", "300")
+                        .jvmOption("-Dtwinlog.cleaning.hold.ms=" + HOLD.toMillis()));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
         compacted = east.create("compacted", COMPACTED, 101, 102, 103);
@@ -61,9 +71,12 @@ class MirroringIT {
         compactUntil(compacted, records -> !records.contains("a=2"));
         beheaded = east.create("beheaded", Map.of(), 101, 102, 103);
         try (var producer = east.producer(Map.of("linger.ms", 10_000))) {
-            numbered("k", 10).forEach(text -> producer.send(new ProducerRecord<>("beheaded", text.split("=")[0], text.split("=")[1])));
+            numbered("k", 10)
+                    .forEach(text ->
+                            producer.send(new ProducerRecord<>("beheaded", text.split("=")[0], text.split("=")[1])));
         }
-        east.admin(admin -> admin.deleteRecords(Map.of(beheaded, RecordsToDelete.beforeOffset(4))).all());
+        east.admin(admin -> admin.deleteRecords(Map.of(beheaded, RecordsToDelete.beforeOffset(4)))
+                .all());
         sandbox.link();
     }
 
@@ -81,7 +94,8 @@ class MirroringIT {
     void aFirstCopyKeepsCompactionGapsAndAStartInsideABatch() {
         eventually().untilAsserted(() -> {
             assertThat(west.read(compacted)).startsWith("b=1", "c=1", "a=3");
-            assertThat(west.offset(compacted, OffsetSpec.latest())).isEqualTo(east.offset(compacted, OffsetSpec.latest()));
+            assertThat(west.offset(compacted, OffsetSpec.latest()))
+                    .isEqualTo(east.offset(compacted, OffsetSpec.latest()));
             assertThat(west.offset(beheaded, OffsetSpec.earliest())).isEqualTo(4);
             assertThat(west.read(beheaded)).isEqualTo(numbered("k", 10).subList(4, 10));
         });
@@ -90,18 +104,21 @@ class MirroringIT {
 
     @Test
     void everyReplicaHoldsTheWritersBytesThroughLeaderChanges() {
-        TopicPartition partition = east.create("codecs", Map.of("segment.bytes", String.valueOf(1 << 20)), 101, 102, 103);
+        TopicPartition partition =
+                east.create("codecs", Map.of("segment.bytes", String.valueOf(1 << 20)), 101, 102, 103);
         eventually().until(() -> west.describe(partition).isr().size() == 3);
         List<String> committed = new ArrayList<>();
         Random random = new Random(1);
 
         for (String codec : List.of("none", "gzip", "snappy", "lz4", "zstd")) {
-            var moves = CompletableFuture.runAsync(() -> List.of(east, west).forEach(site -> site.moveLeader(partition)));
+            var moves =
+                    CompletableFuture.runAsync(() -> List.of(east, west).forEach(site -> site.moveLeader(partition)));
             try (var producer = east.producer(Map.of("compression.type", codec, "transactional.id", codec))) {
                 producer.initTransactions();
                 for (int round = 0; round < 6 || !moves.isDone(); round++) {
                     producer.beginTransaction();
-                    List<String> values = Stream.generate(() -> noise(random, 2000)).limit(40).toList();
+                    List<String> values =
+                            Stream.generate(() -> noise(random, 2000)).limit(40).toList();
                     values.forEach(value -> producer.send(new ProducerRecord<>("codecs", codec, value)));
                     producer.flush();
                     if (round % 3 == 0) {
@@ -177,7 +194,10 @@ class MirroringIT {
         assertThat(Duration.ofNanos(System.nanoTime() - pausedNanos)).isGreaterThan(HOLD.dividedBy(2));
         assertThat(west.read(partition)).contains("a=2");
         west.twinlog("link", "resume");
-        eventually().untilAsserted(() -> assertThat(west.replicas(partition)).allSatisfy(replica -> assertThat(replica.records()).contains("b=1").doesNotContain("a=2")));
+        eventually()
+                .untilAsserted(() -> assertThat(west.replicas(partition))
+                        .allSatisfy(replica ->
+                                assertThat(replica.records()).contains("b=1").doesNotContain("a=2")));
         assertThat(west.reported("recopy", partition)).hasSize(1);
     }
 
@@ -187,12 +207,17 @@ class MirroringIT {
         TopicPartition sound = east.create("sound", Map.of(), 101, 102, 103);
         west.twinlog("link", "pause");
         east.write(corrupt, numbered("k", 3));
-        ReplicaFiles source = east.replica(corrupt, east.describe(corrupt).leader().id());
-        eventually().until(() -> east.replicas(corrupt).stream().allMatch(replica -> replica.records().size() == 3));
+        ReplicaFiles source =
+                east.replica(corrupt, east.describe(corrupt).leader().id());
+        eventually()
+                .until(() -> east.replicas(corrupt).stream()
+                        .allMatch(replica -> replica.records().size() == 3));
         source.flipByte(source.bytes().length - 2);
         west.twinlog("link", "resume");
 
-        eventually().untilAsserted(() -> assertThat(west.twinlog("status").toString()).contains("corrupt-0: the writer's batch at offset 2 is corrupt"));
+        eventually()
+                .untilAsserted(() -> assertThat(west.twinlog("status").toString())
+                        .contains("corrupt-0: the writer's batch at offset 2 is corrupt"));
         east.write(sound, numbered("k", 3));
         awaitSameBytes(sound, 101);
         assertThat(west.read(corrupt)).isEqualTo(numbered("k", 2));
@@ -208,7 +233,9 @@ class MirroringIT {
         west.twinlog("link", "pause");
         String value = noise(new Random(2), 100_000);
         try (var producer = east.producer(Map.of())) {
-            Stream.generate(() -> new ProducerRecord<>("backlog", "k", value)).limit(400).forEach(producer::send);
+            Stream.generate(() -> new ProducerRecord<>("backlog", "k", value))
+                    .limit(400)
+                    .forEach(producer::send);
         }
         west.twinlog("link", "alter", "--throttle", "10000");
         west.twinlog("link", "resume");
@@ -225,7 +252,8 @@ class MirroringIT {
     private static void awaitSameBytes(TopicPartition partition, int writersBroker) {
         eventually().alias("the writer's bytes in each replica of " + partition).until(() -> {
             byte[] written = east.replica(partition, writersBroker).bytes();
-            return written.length > 0 && west.replicas(partition).stream().allMatch(replica -> Arrays.equals(replica.bytes(), written));
+            return written.length > 0
+                    && west.replicas(partition).stream().allMatch(replica -> Arrays.equals(replica.bytes(), written));
         });
     }
 
@@ -234,7 +262,9 @@ class MirroringIT {
         try (var producer = east.producer(Map.of())) {
             eventually().until(() -> {
                 Site.send(producer, partition, "filler=x");
-                return east.replicas(partition).stream().map(ReplicaFiles::records).allMatch(records -> !records.isEmpty() && done.test(records));
+                return east.replicas(partition).stream()
+                        .map(ReplicaFiles::records)
+                        .allMatch(records -> !records.isEmpty() && done.test(records));
             });
         }
     }

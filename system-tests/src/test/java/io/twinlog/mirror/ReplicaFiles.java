@@ -1,24 +1,23 @@
 package io.twinlog.mirror;
 
-import java.util.ArrayList;
+import io.twinlog.lab.sandbox.Node;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.nio.file.Path;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import java.io.UncheckedIOException;
-
-import io.twinlog.lab.sandbox.Node;
-import java.io.RandomAccessFile;
-import java.nio.file.NoSuchFileException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** A replica's files, read without asking its broker. */
 record ReplicaFiles(Path folder) {
@@ -28,7 +27,9 @@ record ReplicaFiles(Path folder) {
 
     private List<Path> segments() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> file.toString().endsWith(".log")).sorted().toList();
+            return files.filter(file -> file.toString().endsWith(".log"))
+                    .sorted()
+                    .toList();
         }
     }
 
@@ -50,7 +51,8 @@ record ReplicaFiles(Path folder) {
     /** Each record as key=value, or key=null. */
     List<String> records() {
         List<String> records = new ArrayList<>();
-        for (RecordBatch batch : MemoryRecords.readableRecords(ByteBuffer.wrap(bytes())).batches()) {
+        for (RecordBatch batch :
+                MemoryRecords.readableRecords(ByteBuffer.wrap(bytes())).batches()) {
             if (!batch.isControlBatch()) {
                 batch.forEach(record -> records.add(text(record.key()) + "=" + text(record.value())));
             }
@@ -65,13 +67,17 @@ record ReplicaFiles(Path folder) {
     /** "epoch offset" for each epoch's first batch, which is what the epoch file should list. */
     List<String> epochsOfBatches() {
         Map<Integer, String> epochs = new LinkedHashMap<>();
-        MemoryRecords.readableRecords(ByteBuffer.wrap(bytes())).batches()
-                .forEach(batch -> epochs.putIfAbsent(batch.partitionLeaderEpoch(), batch.partitionLeaderEpoch() + " " + batch.baseOffset()));
+        MemoryRecords.readableRecords(ByteBuffer.wrap(bytes()))
+                .batches()
+                .forEach(batch -> epochs.putIfAbsent(
+                        batch.partitionLeaderEpoch(), batch.partitionLeaderEpoch() + " " + batch.baseOffset()));
         return List.copyOf(epochs.values());
     }
 
     List<String> epochFile() throws IOException {
-        return Files.readAllLines(folder.resolve("leader-epoch-checkpoint")).stream().skip(2).toList();
+        return Files.readAllLines(folder.resolve("leader-epoch-checkpoint")).stream()
+                .skip(2)
+                .toList();
     }
 
     /** Flips the bits of one byte in the first segment. A second call mends it. */

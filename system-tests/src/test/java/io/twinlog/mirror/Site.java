@@ -1,21 +1,19 @@
 package io.twinlog.mirror;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -24,6 +22,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -36,15 +35,21 @@ record Site(Sandbox sandbox, String name) {
     }
 
     static ConditionFactory eventually() {
-        return await().atMost(Duration.ofSeconds(90)).pollInterval(Duration.ofMillis(200)).pollInSameThread().ignoreExceptions();
+        return await().atMost(Duration.ofSeconds(90))
+                .pollInterval(Duration.ofMillis(200))
+                .pollInSameThread()
+                .ignoreExceptions();
     }
 
     static List<String> numbered(String prefix, int count) {
-        return java.util.stream.IntStream.range(0, count).mapToObj(i -> prefix + i + "=" + i).toList();
+        return java.util.stream.IntStream.range(0, count)
+                .mapToObj(i -> prefix + i + "=" + i)
+                .toList();
     }
 
     private Map<String, Object> settings(Map<String, Object> more) {
-        Map<String, Object> settings = new HashMap<>(sandbox.clientSettings(sandbox.cluster(name).direct()));
+        Map<String, Object> settings =
+                new HashMap<>(sandbox.clientSettings(sandbox.cluster(name).direct()));
         settings.putAll(more);
         return settings;
     }
@@ -57,7 +62,8 @@ record Site(Sandbox sandbox, String name) {
 
     /** Creates a topic with one partition on the given brokers, the first leading. */
     TopicPartition create(String topic, Map<String, String> configs, Integer... replicas) {
-        admin(admin -> admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(replicas))).configs(configs))).all());
+        admin(admin -> admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(replicas))).configs(configs)))
+                .all());
         return new TopicPartition(topic, 0);
     }
 
@@ -67,7 +73,9 @@ record Site(Sandbox sandbox, String name) {
 
     KafkaConsumer<String, String> consumer(TopicPartition partition) {
         KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                settings(Map.of("isolation.level", "read_committed", "auto.offset.reset", "none")), new StringDeserializer(), new StringDeserializer());
+                settings(Map.of("isolation.level", "read_committed", "auto.offset.reset", "none")),
+                new StringDeserializer(),
+                new StringDeserializer());
         consumer.assign(List.of(partition));
         consumer.seekToBeginning(List.of(partition));
         return consumer;
@@ -83,7 +91,12 @@ record Site(Sandbox sandbox, String name) {
     static void send(KafkaProducer<String, String> producer, TopicPartition partition, String record) {
         String[] parts = record.split("=", 2);
         try {
-            producer.send(new ProducerRecord<>(partition.topic(), partition.partition(), parts[0], parts[1].equals("null") ? null : parts[1])).get();
+            producer.send(new ProducerRecord<>(
+                            partition.topic(),
+                            partition.partition(),
+                            parts[0],
+                            parts[1].equals("null") ? null : parts[1]))
+                    .get();
         } catch (InterruptedException | ExecutionException e) {
             throw new IllegalStateException(e);
         }
@@ -95,7 +108,8 @@ record Site(Sandbox sandbox, String name) {
             List<String> records = new ArrayList<>();
             long end = consumer.endOffsets(List.of(partition)).get(partition);
             eventually().until(() -> {
-                consumer.poll(Duration.ofMillis(200)).forEach(record -> records.add(record.key() + "=" + record.value()));
+                consumer.poll(Duration.ofMillis(200))
+                        .forEach(record -> records.add(record.key() + "=" + record.value()));
                 return consumer.position(partition) >= end;
             });
             consumer.close(org.apache.kafka.clients.consumer.CloseOptions.timeout(Duration.ZERO));
@@ -104,34 +118,50 @@ record Site(Sandbox sandbox, String name) {
     }
 
     long offset(TopicPartition partition, OffsetSpec which) {
-        return admin(admin -> admin.listOffsets(Map.of(partition, which)).partitionResult(partition)).offset();
+        return admin(admin -> admin.listOffsets(Map.of(partition, which)).partitionResult(partition))
+                .offset();
     }
 
     TopicPartitionInfo describe(TopicPartition partition) {
-        return admin(admin -> admin.describeTopics(List.of(partition.topic())).allTopicNames()).get(partition.topic()).partitions().get(partition.partition());
+        return admin(admin -> admin.describeTopics(List.of(partition.topic())).allTopicNames())
+                .get(partition.topic())
+                .partitions()
+                .get(partition.partition());
     }
 
     List<ReplicaFiles> replicas(TopicPartition partition) {
-        return describe(partition).replicas().stream().map(replica -> replica(partition, replica.id())).toList();
+        return describe(partition).replicas().stream()
+                .map(replica -> replica(partition, replica.id()))
+                .toList();
     }
 
     ReplicaFiles replica(TopicPartition partition, int broker) {
-        return ReplicaFiles.of(sandbox.cluster(name).brokers().stream().filter(node -> node.id() == broker).findFirst().orElseThrow(), partition);
+        return ReplicaFiles.of(
+                sandbox.cluster(name).brokers().stream()
+                        .filter(node -> node.id() == broker)
+                        .findFirst()
+                        .orElseThrow(),
+                partition);
     }
 
     /** Passes the leadership to the next replica. */
     void moveLeader(TopicPartition partition) {
         TopicPartitionInfo before = describe(partition);
-        List<Integer> replicas = new ArrayList<>(before.replicas().stream().map(node -> node.id()).toList());
+        List<Integer> replicas = new ArrayList<>(
+                before.replicas().stream().map(node -> node.id()).toList());
         Collections.rotate(replicas, -replicas.indexOf(before.leader().id()) - 1);
-        admin(admin -> admin.alterPartitionReassignments(Map.of(partition, Optional.of(new NewPartitionReassignment(replicas)))).all());
+        admin(admin -> admin.alterPartitionReassignments(
+                        Map.of(partition, Optional.of(new NewPartitionReassignment(replicas))))
+                .all());
         elect(partition, ElectionType.PREFERRED, replicas.get(0));
     }
 
     void elect(TopicPartition partition, ElectionType type, int expected) {
         eventually().untilAsserted(() -> {
             admin(admin -> admin.electLeaders(type, Set.of(partition)).partitions());
-            assertThat(describe(partition).leader()).extracting(node -> node.id()).isEqualTo(expected);
+            assertThat(describe(partition).leader())
+                    .extracting(node -> node.id())
+                    .isEqualTo(expected);
         });
     }
 
@@ -154,7 +184,8 @@ record Site(Sandbox sandbox, String name) {
         List<String> ranges = new ArrayList<>();
         for (JsonNode suffix : suffixes) {
             if (suffix.path("topic").asText().equals(partition.topic())) {
-                ranges.add(suffix.path("suffix_start").asLong() + "-" + suffix.path("suffix_end").asLong());
+                ranges.add(suffix.path("suffix_start").asLong() + "-"
+                        + suffix.path("suffix_end").asLong());
             }
         }
         return ranges;

@@ -1,13 +1,5 @@
 package io.twinlog.mirror;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-
 import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,12 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +51,10 @@ class SuffixIT {
         producer.initTransactions();
         producer.beginTransaction();
         Site.send(producer, open, "open=1");
-        eventually().until(() -> all.stream().allMatch(partition -> west.offset(partition, OffsetSpec.latest()) == east.offset(partition, OffsetSpec.latest())));
+        eventually()
+                .until(() -> all.stream()
+                        .allMatch(partition -> west.offset(partition, OffsetSpec.latest())
+                                == east.offset(partition, OffsetSpec.latest())));
         sandbox.awaitPromotable(Sandbox.WEST);
         sandbox.cut(Sandbox.EAST, Sandbox.WEST);
         List.of(ledger, idle, expired).forEach(partition -> east.write(partition, numbered("suffix", 5)));
@@ -73,9 +75,11 @@ class SuffixIT {
         JsonNode report = west.twinlog("failover");
 
         assertThat(report.path("partitions")).isEqualTo(foretold.path("partitions"));
-        assertThat(report.path("partitions").findValuesAsText("cut_offset")).containsExactlyInAnyOrder("5", "5", "5", "6");
+        assertThat(report.path("partitions").findValuesAsText("cut_offset"))
+                .containsExactlyInAnyOrder("5", "5", "5", "6");
         assertThat(report.path("aborted_transactions")).isEqualTo(foretold.path("aborted_transactions"));
-        assertThat(report.path("aborted_transactions").findValuesAsText("first_offset")).containsExactly("5");
+        assertThat(report.path("aborted_transactions").findValuesAsText("first_offset"))
+                .containsExactly("5");
         west.write(open, List.of("after=1"));
         assertThat(west.read(open)).endsWith("kept4=4", "after=1");
     }
@@ -101,10 +105,15 @@ class SuffixIT {
     @Order(3)
     void aRejoinQuarantinesEachSuffixEvenIfRetentionHasHiddenIt() {
         west.write(ledger, numbered("new", 8));
-        west.admin(admin -> admin.deleteRecords(Map.of(expired, org.apache.kafka.clients.admin.RecordsToDelete.beforeOffset(15))).all());
+        west.admin(admin -> admin.deleteRecords(
+                        Map.of(expired, org.apache.kafka.clients.admin.RecordsToDelete.beforeOffset(15)))
+                .all());
         sandbox.heal(Sandbox.EAST);
         sandbox.start(Sandbox.EAST);
-        eventually().until(() -> east.describe(ledger).isr().size() == 2 && east.describe(idle).isr().size() == 2 && east.describe(open).isr().size() == 2);
+        eventually()
+                .until(() -> east.describe(ledger).isr().size() == 2
+                        && east.describe(idle).isr().size() == 2
+                        && east.describe(open).isr().size() == 2);
         sandbox.stop("east/103");
         JsonNode foretold = east.twinlog("rejoin", "--dry-run");
 
