@@ -27,6 +27,7 @@ public final class StatusService implements Component {
     private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PROTOCOL_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration METRICS_PAUSE = Duration.ofSeconds(5);
 
     private final Broker broker;
 
@@ -47,7 +48,12 @@ public final class StatusService implements Component {
                         (call, caller) -> gather(broker.view().chosen(call.link())));
     }
 
-    CompletableFuture<LinkStatus> status(Link link) {
+    @Override
+    public void start() {
+        broker.threads().repeat("metrics", METRICS_PAUSE, new LinkMetrics(broker, this::status)::refresh);
+    }
+
+    private CompletableFuture<LinkStatus> status(Link link) {
         CompletableFuture<Findings> local = gather(link);
         return broker.network()
                 .call(Address.DRIVER, new Steps.DescribeProtocol(link.name()), PROTOCOL_TIMEOUT)
@@ -79,21 +85,20 @@ public final class StatusService implements Component {
             reports.add(broker.network()
                     .call(new Address.Broker(id), new Health.ReportHealth(link.name()), BROKER_TIMEOUT)
                     .thenApply(StatusService::findings)
-                    .exceptionally(failure -> silent(id, failure)));
+                    .exceptionally(failure -> silent(link, id, failure)));
         }
         reports.add(CompletableFuture.completedFuture(only(ClusterProblems.of(broker.view(), link))));
         return Futures.all(reports)
                 .thenApplyAsync(Findings::merge, broker.threads().workers());
     }
 
-    static Findings findings(Health.Report report) {
+    private static Findings findings(Health.Report report) {
         return new Findings(report.lags(), report.figures(), report.syncs(), report.problems());
     }
 
-    private static Findings silent(int broker, Throwable failure) {
+    private static Findings silent(Link link, int broker, Throwable failure) {
         return only(List.of(new Problem(
-                "broker-silent",
-                true,
+                "broker-silent", !link.phase().writerSide(),
                 "Broker " + broker + " did not report (" + Futures.message(failure) + "), so the figures leave it out.",
                 "Look at that broker's log, or stop it so that others take over its partitions.")));
     }

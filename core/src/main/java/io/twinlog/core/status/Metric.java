@@ -1,0 +1,87 @@
+package io.twinlog.core.status;
+
+import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.SyncHealth;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The metrics of a link, each an MBean {@code twinlog:type=TYPE,name=NAME,link=LINK}. An unknown value is NaN. */
+public enum Metric {
+    WRITER("Writer", status -> flag(status.phase().takesWrites())),
+    STANDBY("Standby", status -> flag(!status.phase().writerSide())),
+    GENERATION("Generation", LinkStatus::generation),
+    PROMOTABLE("Promotable", status -> flag(status.promotable())),
+    PAUSED("Paused", status -> flag(status.paused())),
+    PARTITIONS("PartitionCount", LinkStatus::partitions),
+    LAG_RECORDS("LagRecords", LinkStatus::lagRecords),
+    MAX_LAG_MS("MaxLagMs", Metric::maxLagMs),
+    UNKNOWN_LAGS("UnknownLagPartitionCount", status -> status.lags().stream().filter(lag -> lag.lagRecords() == null).count()),
+    POINT_AGE_MS("RecoveryPointAgeMs", status -> status.figures().get("recovery_point_age_ms")),
+    RECORDS_AT_RISK("RecordsAtRisk", status -> status.figures().get("records_at_risk")),
+    UNPROTECTED_TOPICS("UnprotectedTopicCount", status -> status.figures().get("unprotected_topics")),
+    BLOCKING_PROBLEMS("BlockingProblemCount", status -> status.problems().stream().filter(Problem::blocking).count()),
+    SYNC_AGE_MS("Sync", "SuccessAgeMs", "kind", status -> bySync(status, sync -> number(sync.successAgeMs()))),
+    SYNC_FAILING("Sync", "Failing", "kind", status -> bySync(status, sync -> flag(sync.lastError() != null))),
+    PROBLEM("Problem", "Present", "code", status -> status.problems().stream().map(Problem::code).distinct().collect(Collectors.toMap(code -> code, code -> 1.0)));
+
+    public static final String DOMAIN = "twinlog";
+
+    private final String type;
+    private final String beanName;
+    private final @Nullable String tag;
+
+    /** By the value of the tag, if there is one. */
+    private final Function<LinkStatus, Map<String, Double>> values;
+
+    /** One gauge. The tags are in the order of the MBean's name. */
+    public record Series(String type, String name, Map<String, String> tags) {}
+
+    Metric(String beanName, Function<LinkStatus, @Nullable Number> value) {
+        this("Link", beanName, null, status -> Map.of("", number(value.apply(status))));
+    }
+
+    Metric(String type, String beanName, @Nullable String tag, Function<LinkStatus, Map<String, Double>> values) {
+        this.type = type;
+        this.beanName = beanName;
+        this.tag = tag;
+        this.values = values;
+    }
+
+    public static Map<Series, Double> sample(LinkStatus status) {
+        Map<Series, Double> samples = new LinkedHashMap<>();
+        for (Metric metric : values()) {
+            metric.values.apply(status).forEach((tagValue, value) -> samples.put(metric.series(status.link(), tagValue), value));
+        }
+        return samples;
+    }
+
+    public Series series(String link, String tagValue) {
+        Map<String, String> tags = new LinkedHashMap<>(Map.of("link", link));
+        if (tag != null) {
+            tags.put(tag, tagValue.replace(' ', '_'));
+        }
+        return new Series(type, beanName, tags);
+    }
+
+    private static @Nullable Long maxLagMs(LinkStatus status) {
+        boolean known = status.lagRecords() != null && status.lags().stream().allMatch(lag -> lag.lagMs() != null);
+        return known ? status.lags().stream().mapToLong(lag -> Objects.requireNonNull(lag.lagMs())).max().orElse(0) : null;
+    }
+
+    private static Map<String, Double> bySync(LinkStatus status, Function<SyncHealth, Double> value) {
+        return status.syncs().stream().collect(Collectors.toMap(SyncHealth::kind, value, Math::max));
+    }
+
+    private static double flag(boolean value) {
+        return value ? 1 : 0;
+    }
+
+    private static double number(@Nullable Number value) {
+        return value == null ? Double.NaN : value.doubleValue();
+    }
+}

@@ -1,0 +1,46 @@
+package io.twinlog.core.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The files under monitoring/ and the manual name exactly the metrics that brokers have. */
+class MonitoringFilesTest {
+    private static final Path ROOT = Path.of("..");
+    private static final Pattern RULE = Pattern.compile("pattern: '(.*)'\\s+name: (\\w+)");
+
+    @Test
+    void everyMetricIsExportedByOneRuleAndListedInTheManual() throws IOException {
+        Map<String, String> rules = rules();
+        String manual = Files.readString(ROOT.resolve("docs/monitoring.md"));
+        assertThat(rules).hasSize(Metric.values().length);
+        for (Metric metric : Metric.values()) {
+            Metric.Series series = metric.series("main", "some-tag");
+            String tags = series.tags().entrySet().stream().map(tag -> ", " + tag).collect(Collectors.joining());
+            String bean = Metric.DOMAIN + "<type=" + series.type() + ", name=" + series.name() + tags + "><>Value";
+            List<String> names = rules.keySet().stream().filter(name -> bean.matches(rules.get(name))).toList();
+            assertThat(names).as(bean).hasSize(1);
+            assertThat(manual).contains("| `" + series.type() + "` | `" + series.name() + "` | `" + names.get(0) + "` |");
+        }
+    }
+
+    @Test
+    void alertsAndTheDashboardUseOnlyExportedNames() throws IOException {
+        for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
+            String text = Files.readString(ROOT.resolve("monitoring").resolve(file));
+            List<String> used = Pattern.compile("twinlog_\\w+").matcher(text).results().map(match -> match.group()).toList();
+            assertThat(used).as(file).isNotEmpty().isSubsetOf(rules().keySet());
+        }
+    }
+
+    private static Map<String, String> rules() throws IOException {
+        return RULE.matcher(Files.readString(ROOT.resolve("monitoring/jmx-exporter.yml"))).results().collect(Collectors.toMap(rule -> rule.group(2), rule -> rule.group(1)));
+    }
+}

@@ -1,0 +1,86 @@
+package io.twinlog.core.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.report.PartitionLag;
+import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.sync.Fixtures;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class StatusesTest {
+    private static final List<LocalCluster.Topic> TOPICS = List.of(new LocalCluster.Topic("orders", new UUID(1, 1), 2));
+    private static final Findings NOTHING = lags();
+
+    @Test
+    void lagIsTheSumWithTheWorstPartitionFirst() {
+        LinkStatus status = status(Phase.FOLLOWING, Phase.WRITING, Findings.merge(List.of(lags(lag(0, 3)), lags(lag(1, 40)))), NOTHING);
+        assertThat(status.lagRecords()).isEqualTo(43);
+        assertThat(status.lags()).extracting(PartitionLag::partition).containsExactly(1, 0);
+    }
+
+    @Test
+    void aPartitionThatNoBrokerReportsMakesLagUnknown() {
+        LinkStatus status = status(Phase.FOLLOWING, Phase.WRITING, lags(lag(0, 0)), NOTHING);
+        assertThat(status.lagRecords()).isNull();
+        assertThat(status.lags().get(0)).isEqualTo(new PartitionLag("orders", 1, null, null));
+        assertThat(Metric.sample(status).get(Metric.LAG_RECORDS.series("main", ""))).isNaN();
+        assertThat(Metric.sample(status).get(Metric.MAX_LAG_MS.series("main", ""))).isNaN();
+    }
+
+    @Test
+    void lagIsUnknownWhileTheWriterIsSilent() {
+        assertThat(status(Phase.FOLLOWING, null, lags(lag(0, 0), lag(1, 0)), null).lagRecords()).isNull();
+    }
+
+    @Test
+    void theWriterShowsTheStandbysLag() {
+        assertThat(status(Phase.WRITING, Phase.FOLLOWING, NOTHING, lags(lag(0, 1), lag(1, 2))).lagRecords()).isEqualTo(3);
+        assertThat(status(Phase.WRITING, Phase.FOLLOWING, NOTHING, null).lagRecords()).isNull();
+    }
+
+    @Test
+    void oneBrokersFailingSyncIsNotHiddenByTheOthers() {
+        Findings merged = Findings.merge(List.of(sync(5L, null), sync(Statuses.STALLED_MS + 1, "no leader"), sync(7L, null)));
+        assertThat(status(Phase.FOLLOWING, Phase.WRITING, merged, NOTHING).problems()).singleElement().satisfies(problem -> {
+            assertThat(problem.blocking()).isTrue();
+            assertThat(problem.text()).contains("groups", "30 s ago", "no leader");
+        });
+    }
+
+    @Test
+    void aDeadWriterDoesNotBlockAFailover() {
+        assertThat(status(Phase.FOLLOWING, null, sync(600_000L, "no answer"), null).problems()).isEmpty();
+    }
+
+    @Test
+    void timesMergeToTheHighestAndCountsToTheSum() {
+        Findings one = new Findings(List.of(), Map.of("age_ms", 5L, "records", 5L), List.of(), List.of());
+        assertThat(Findings.merge(List.of(one, one)).figures()).isEqualTo(Map.of("age_ms", 5L, "records", 10L));
+    }
+
+    private static LinkStatus status(Phase phase, Phase peerPhase, Findings local, Findings peer) {
+        LinkState peerState = peerPhase == null ? null : new LinkState(1, peerPhase, 1);
+        var protocol = new Steps.ProtocolView(Fixtures.link(Fixtures.everything(), phase), true, peerState, List.of(), List.of(), null);
+        return Statuses.of("here", protocol, TOPICS, local, peer);
+    }
+
+    private static PartitionLag lag(int partition, long records) {
+        return new PartitionLag("orders", partition, records, records);
+    }
+
+    private static Findings lags(PartitionLag... lags) {
+        return new Findings(List.of(lags), Map.of(), List.of(), List.of());
+    }
+
+    private static Findings sync(Long ageMs, String error) {
+        return new Findings(List.of(), Map.of(), List.of(new SyncHealth("groups", ageMs, error)), List.of());
+    }
+}

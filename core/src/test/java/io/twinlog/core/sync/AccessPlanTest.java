@@ -1,0 +1,51 @@
+package io.twinlog.core.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.link.NameFilter;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AccessPlanTest {
+    private static final AccessEntry ALICE = credential("first-secret");
+    private static final AccessEntry ROTATED = credential("second-secret");
+    private static final Set<String> SHARED = Set.of(ALICE.fingerprint());
+
+    @Test
+    void aSharedEntryIsAddedChangedAndRevoked() {
+        assertThat(AccessPlan.between(List.of(ALICE), List.of(), Set.of())).isEqualTo(new AccessPlan(List.of(ALICE), List.of(), List.of(), SHARED));
+        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), SHARED).put()).containsExactly(ROTATED);
+        assertThat(AccessPlan.between(List.of(), List.of(ALICE), SHARED)).isEqualTo(new AccessPlan(List.of(), List.of(ALICE), List.of(), Set.of()));
+    }
+
+    @Test
+    void theStandbysOwnEntriesAreNeitherOverwrittenNorRemoved() {
+        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), Set.of())).isEqualTo(new AccessPlan(List.of(), List.of(), List.of(ROTATED), Set.of()));
+        assertThat(AccessPlan.between(List.of(), List.of(ALICE), Set.of()).remove()).isEmpty();
+    }
+
+    @Test
+    void aRevokedEntryDoesNotComeBackThroughALinkInTheOtherDirection() {
+        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(), SHARED).put()).isEmpty();
+        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(ALICE), SHARED).remove()).isEmpty();
+    }
+
+    @Test
+    void neitherTheTextNorTheFingerprintDependsOnTheSecret() {
+        assertThat(ALICE.toString()).isEqualTo(ROTATED.toString());
+        assertThat(ALICE.fingerprint()).isEqualTo(ROTATED.fingerprint());
+    }
+
+    @Test
+    void principalsMatchWithOrWithoutTheirTypeAndSuperUsersNever() {
+        NameFilter principals = new NameFilter(List.of("app-.*", "User:ops"), List.of("User:app-test"));
+        AccessScope scope = new AccessScope(Fixtures.spec("main", "peer", NameFilter.ALL, NameFilter.ALL, principals), Set.of("User:app-root"));
+        assertThat(Stream.of("app-pay", "ops", "app-test", "app-root", "other").filter(scope::coversUser)).containsExactly("app-pay", "ops");
+    }
+
+    private static AccessEntry credential(String secret) {
+        return new AccessEntry(AccessEntry.Kind.SCRAM, List.of("alice", "SCRAM_SHA_256"), secret, false);
+    }
+}
