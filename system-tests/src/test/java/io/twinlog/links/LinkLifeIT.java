@@ -48,10 +48,12 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One link from its refusals to its deletion. The cases run in order, and each builds on the one before. */
+@ExtendWith(InOrder.class)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LinkLifeIT {
     private static final String[] OWN_TOPICS = {"--exclude", "own.*"};
@@ -92,7 +94,8 @@ class LinkLifeIT {
     @Order(2)
     void aBrokerWithoutTheAgentIsNamed() {
         restart("west/203", false);
-        assertThatThrownBy(() -> sandbox.link(OWN_TOPICS)).hasMessageContaining("agent is missing on broker 203");
+        // The first message comes from a broker with the agent, the second from dialling the one without.
+        assertThatThrownBy(() -> sandbox.link(OWN_TOPICS)).hasMessageFindingMatch("agent is missing on broker 203|runs without the Twinlog agent");
         restart("west/203", true);
     }
 

@@ -35,10 +35,12 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Links in the metadata log of three combined nodes a cluster, through bad calls, a lost quorum and a failover. */
+@ExtendWith(InOrder.class)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LinkStoreIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -140,7 +142,7 @@ class LinkStoreIT {
         List<String> dropped = new ArrayList<>();
         report.get("partitions").forEach(range -> dropped.add(range.get("topic").asText() + "-" + range.get("partition") + " " + range.get("suffix_start") + ".." + range.get("suffix_end")));
         assertThat(dropped).containsExactlyInAnyOrder("late-0 0..4", "orders-0 2..5", "orders-2 0..6");
-        assertThat(sandbox.run("east", "quarantine", "export").orThrow().json().findValues("offset")).hasSize(4 + 3 + 6);
+        assertThat(sandbox.run("east", "quarantine", "export").orThrow().stdout().lines()).hasSize(4 + 3 + 6);
         east.awaitTopic("late", late, 2);
         east.awaitTopic("orders", orders, 2);
         eventually(() -> assertThat(east.end("orders", 0).offset()).isEqualTo(3));

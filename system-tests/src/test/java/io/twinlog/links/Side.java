@@ -13,6 +13,7 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -68,7 +69,7 @@ final class Side implements AutoCloseable {
     }
 
     Set<String> topics() throws Exception {
-        return admin.listTopics().names().get();
+        return admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
     }
 
     TopicDescription describe(String topic) throws Exception {
