@@ -16,6 +16,8 @@ final class InOrder implements TestWatcher, ExecutionCondition {
 
     @Override
     public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
-        return failed ? ConditionEvaluationResult.disabled("An earlier case failed.") : ConditionEvaluationResult.enabled(null);
+        return failed
+                ? ConditionEvaluationResult.disabled("An earlier case failed.")
+                : ConditionEvaluationResult.enabled(null);
     }
 }

@@ -64,11 +64,14 @@ class LinkLifeIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions().withoutLink()
-                .setting("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
-                .setting("super.users", "User:ANONYMOUS;User:kafka")
-                .setting("west", "log.retention.ms", "3600000")
-                .setting("unclean.leader.election.interval.ms", "500"));
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions()
+                        .withoutLink()
+                        .setting("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+                        .setting("super.users", "User:ANONYMOUS;User:kafka")
+                        .setting("west", "log.retention.ms", "3600000")
+                        .setting("unclean.leader.election.interval.ms", "500"));
         east = new Side(sandbox, "east");
         west = new Side(sandbox, "west");
     }
@@ -95,7 +98,8 @@ class LinkLifeIT {
     void aBrokerWithoutTheAgentIsNamed() {
         restart("west/203", false);
         // The first message comes from a broker with the agent, the second from dialling the one without.
-        assertThatThrownBy(() -> sandbox.link(OWN_TOPICS)).hasMessageFindingMatch("agent is missing on broker 203|runs without the Twinlog agent");
+        assertThatThrownBy(() -> sandbox.link(OWN_TOPICS))
+                .hasMessageFindingMatch("agent is missing on broker 203|runs without the Twinlog agent");
         restart("west/203", true);
     }
 
@@ -103,14 +107,21 @@ class LinkLifeIT {
     @Order(3)
     void oldProducersOnTheStandbyAreNamedUntilTheyRestart() throws Exception {
         west.create("own", 2, Map.of());
-        writeOnStandby(() -> assertThatThrownBy(() -> sandbox.link(OWN_TOPICS)).hasMessageContainingAll("'plain-app'", "'ledger-app'", "restart them"));
+        writeOnStandby(() -> assertThatThrownBy(() -> sandbox.link(OWN_TOPICS))
+                .hasMessageContainingAll("'plain-app'", "'ledger-app'", "restart them"));
         writeOnStandby(() -> sandbox.link(OWN_TOPICS));
         east.write("orders", 0, 1);
-        long westRange = ProducerIdRanges.rangeOf(ProducerIdRanges.first(sandbox.west().clusterId()));
+        long westRange =
+                ProducerIdRanges.rangeOf(ProducerIdRanges.first(sandbox.west().clusterId()));
         for (int partition = 0; partition < 2; partition++) {
-            assertThat(west.producerIds("own", partition)).map(ProducerIdRanges::rangeOf).containsExactlyInAnyOrder(0L, westRange);
+            assertThat(west.producerIds("own", partition))
+                    .map(ProducerIdRanges::rangeOf)
+                    .containsExactlyInAnyOrder(0L, westRange);
         }
-        assertThat(east.producerIds("orders", 0)).map(ProducerIdRanges::rangeOf).singleElement().isNotIn(0L, westRange);
+        assertThat(east.producerIds("orders", 0))
+                .map(ProducerIdRanges::rangeOf)
+                .singleElement()
+                .isNotIn(0L, westRange);
     }
 
     private static void writeOnStandby(Runnable whileRunning) throws Exception {
@@ -134,13 +145,18 @@ class LinkLifeIT {
         west.awaitTopic("fresh", id, 2);
         int generation = sandbox.twinlog("east", "status").get("generation").asInt();
         for (int partition = 0; partition < 2; partition++) {
-            assertThat(east.end("fresh", partition).leaderEpoch().map(EpochBands::bandOf)).contains(generation);
-            assertThat(west.end("fresh", partition).leaderEpoch().map(EpochBands::bandOf)).contains(generation + 1);
+            assertThat(east.end("fresh", partition).leaderEpoch().map(EpochBands::bandOf))
+                    .contains(generation);
+            assertThat(west.end("fresh", partition).leaderEpoch().map(EpochBands::bandOf))
+                    .contains(generation + 1);
         }
         assertThat(west.setting("fresh", "max.message.bytes")).isEqualTo("4096");
-        assertThat(west.setting("fresh", "retention.ms")).isEqualTo(east.setting("fresh", "retention.ms")).isNotEqualTo(west.setting("own", "retention.ms"));
+        assertThat(west.setting("fresh", "retention.ms"))
+                .isEqualTo(east.setting("fresh", "retention.ms"))
+                .isNotEqualTo(west.setting("own", "retention.ms"));
         east.set("fresh", "max.message.bytes", null);
-        eventually(() -> assertThat(west.setting("fresh", "max.message.bytes")).isEqualTo(west.setting("own", "max.message.bytes")));
+        eventually(() -> assertThat(west.setting("fresh", "max.message.bytes"))
+                .isEqualTo(west.setting("own", "max.message.bytes")));
     }
 
     @Test
@@ -150,9 +166,12 @@ class LinkLifeIT {
         assertThatThrownBy(() -> west.grow("orders", 9)).hasMessageContaining("not the writer");
         assertThatThrownBy(() -> west.set("orders", "retention.ms", "1")).hasMessageContaining("not the writer");
         assertThatThrownBy(() -> west.delete("orders")).hasMessageContaining("not the writer");
-        assertThatThrownBy(() -> east.set("orders", "remote.storage.enable", "true")).hasMessageContaining("cannot be mirrored");
-        assertThat(west.topics().stream().filter(Internal::isTwinlogs)).hasSizeGreaterThanOrEqualTo(2)
-                .allSatisfy(topic -> assertThatThrownBy(() -> west.delete(topic)).hasMessageContaining("delete every link"));
+        assertThatThrownBy(() -> east.set("orders", "remote.storage.enable", "true"))
+                .hasMessageContaining("cannot be mirrored");
+        assertThat(west.topics().stream().filter(Internal::isTwinlogs))
+                .hasSizeGreaterThanOrEqualTo(2)
+                .allSatisfy(topic ->
+                        assertThatThrownBy(() -> west.delete(topic)).hasMessageContaining("delete every link"));
         west.set("orders", "leader.replication.throttled.replicas", "*");
         west.grow("own", 3);
     }
@@ -170,7 +189,8 @@ class LinkLifeIT {
         eventually(() -> assertThat(east.problems()).contains("topic-recreated"));
         assertThat(sandbox.run("west", "check").exitCode()).isEqualTo(1);
         assertThatThrownBy(() -> sandbox.twinlog("west", "switchover")).hasMessageContaining("accept-deletion");
-        assertThatThrownBy(() -> sandbox.twinlog("west", "link", "accept-deletion", "--topic", "orders")).hasMessageContaining("no copy of a deleted topic");
+        assertThatThrownBy(() -> sandbox.twinlog("west", "link", "accept-deletion", "--topic", "orders"))
+                .hasMessageContaining("no copy of a deleted topic");
         west.awaitTopic("fresh", old, 2);
         assertThat(west.end("fresh", 0).offset()).isEqualTo(3);
 
@@ -193,23 +213,40 @@ class LinkLifeIT {
         setPassword(east, "kafka", 4096);
         setPassword(east, "alice", 4096);
         ClientQuotaEntity alice = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "alice"));
-        east.admin.alterClientQuotas(List.of(new ClientQuotaAlteration(alice, List.of(new ClientQuotaAlteration.Op("producer_byte_rate", 1e6))))).all().get();
-        east.admin.createAcls(List.of(write, wide, grant("User:alice", "own", PatternType.LITERAL))).all().get();
+        east.admin
+                .alterClientQuotas(List.of(new ClientQuotaAlteration(
+                        alice, List.of(new ClientQuotaAlteration.Op("producer_byte_rate", 1e6)))))
+                .all()
+                .get();
+        east.admin
+                .createAcls(List.of(write, wide, grant("User:alice", "own", PatternType.LITERAL)))
+                .all()
+                .get();
         eventually(() -> assertThat(west.problems()).contains("missing-grants", "access-differs"));
         eventually(() -> assertThat(acls(west)).containsExactlyInAnyOrder(write, own));
         eventually(() -> assertThat(iterations(west)).isEqualTo(Map.of("alice", 4096, "both", 4096)));
-        eventually(() -> assertThat(west.admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get()).isEqualTo(Map.of(alice, Map.of("producer_byte_rate", 1e6))));
+        eventually(() -> assertThat(west.admin
+                        .describeClientQuotas(ClientQuotaFilter.all())
+                        .entities()
+                        .get())
+                .isEqualTo(Map.of(alice, Map.of("producer_byte_rate", 1e6))));
 
         setPassword(east, "alice", 6000);
         eventually(() -> assertThat(iterations(west)).containsEntry("alice", 6000));
         east.admin.deleteAcls(List.of(write.toFilter(), wide.toFilter())).all().get();
-        east.admin.alterUserScramCredentials(List.of(new UserScramCredentialDeletion("alice", ScramMechanism.SCRAM_SHA_256))).all().get();
+        east.admin
+                .alterUserScramCredentials(
+                        List.of(new UserScramCredentialDeletion("alice", ScramMechanism.SCRAM_SHA_256)))
+                .all()
+                .get();
         eventually(() -> assertThat(acls(west)).containsExactly(own));
         eventually(() -> assertThat(iterations(west)).containsOnlyKeys("both"));
     }
 
     private static AclBinding grant(String principal, String topic, PatternType type) {
-        return new AclBinding(new ResourcePattern(ResourceType.TOPIC, topic, type), new AccessControlEntry(principal, "*", AclOperation.WRITE, AclPermissionType.ALLOW));
+        return new AclBinding(
+                new ResourcePattern(ResourceType.TOPIC, topic, type),
+                new AccessControlEntry(principal, "*", AclOperation.WRITE, AclPermissionType.ALLOW));
     }
 
     private static Collection<AclBinding> acls(Side side) throws Exception {
@@ -218,24 +255,35 @@ class LinkLifeIT {
 
     private static void setPassword(Side side, String user, int iterations) throws Exception {
         var info = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, iterations);
-        side.admin.alterUserScramCredentials(List.of(new UserScramCredentialUpsertion(user, info, "password"))).all().get();
+        side.admin
+                .alterUserScramCredentials(List.of(new UserScramCredentialUpsertion(user, info, "password")))
+                .all()
+                .get();
     }
 
     private static Map<String, Integer> iterations(Side side) throws Exception {
-        return side.admin.describeUserScramCredentials().all().get().values().stream().collect(Collectors.toMap(user -> user.name(), user -> user.credentialInfos().get(0).iterations()));
+        return side.admin.describeUserScramCredentials().all().get().values().stream()
+                .collect(Collectors.toMap(
+                        user -> user.name(),
+                        user -> user.credentialInfos().get(0).iterations()));
     }
 
     @Test
     @Order(8)
     void theDriverHasEveryMetricWithAKnownValue() throws Exception {
-        VirtualMachine driver = VirtualMachine.attach(Long.toString(sandbox.pid("west/201").orElseThrow()));
+        VirtualMachine driver =
+                VirtualMachine.attach(Long.toString(sandbox.pid("west/201").orElseThrow()));
         try (var jmx = JMXConnectorFactory.connect(new JMXServiceURL(driver.startLocalManagementAgent()))) {
             var beans = jmx.getMBeanServerConnection();
             for (Metric metric : Metric.values()) {
                 Metric.Series series = metric.series("main", metric == Metric.PROBLEM ? "access-differs" : "topics");
-                String tags = series.tags().entrySet().stream().map(tag -> "," + tag).collect(Collectors.joining());
-                ObjectName name = new ObjectName(Metric.DOMAIN + ":type=" + series.type() + ",name=" + series.name() + tags);
-                eventually(() -> assertThat((Double) beans.getAttribute(name, "Value")).as(name.toString()).isNotNaN());
+                String tags =
+                        series.tags().entrySet().stream().map(tag -> "," + tag).collect(Collectors.joining());
+                ObjectName name =
+                        new ObjectName(Metric.DOMAIN + ":type=" + series.type() + ",name=" + series.name() + tags);
+                eventually(() -> assertThat((Double) beans.getAttribute(name, "Value"))
+                        .as(name.toString())
+                        .isNotNaN());
             }
         } finally {
             driver.detach();
@@ -246,16 +294,30 @@ class LinkLifeIT {
     @Order(9)
     void onlyTheStandbysOwnTopicsElectUncleanly() throws Exception {
         Map<String, String> unclean = Map.of("unclean.leader.election.enable", "true", "min.insync.replicas", "1");
-        Uuid id = east.admin.createTopics(List.of(new NewTopic("risky", 1, (short) 2).configs(unclean))).topicId("risky").get();
+        Uuid id = east.admin
+                .createTopics(List.of(new NewTopic("risky", 1, (short) 2).configs(unclean)))
+                .topicId("risky")
+                .get();
         west.awaitTopic("risky", id, 1);
-        List<Integer> replicas = west.describe("risky").partitions().get(0).replicas().stream().map(node -> node.id()).toList();
-        west.admin.createTopics(List.of(new NewTopic("own-risky", Map.of(0, replicas)).configs(unclean))).all().get();
+        List<Integer> replicas = west.describe("risky").partitions().get(0).replicas().stream()
+                .map(node -> node.id())
+                .toList();
+        west.admin
+                .createTopics(List.of(new NewTopic("own-risky", Map.of(0, replicas)).configs(unclean)))
+                .all()
+                .get();
         sandbox.stop("west/" + replicas.get(0));
         sandbox.stop("west/" + replicas.get(1));
         sandbox.start("west/" + replicas.get(0));
 
-        eventually(() -> assertThat(west.describe("own-risky").partitions().get(0).leader().id()).isEqualTo(replicas.get(0)));
-        assertThatThrownBy(() -> west.admin.electLeaders(ElectionType.UNCLEAN, Set.of(new TopicPartition("risky", 0))).all().get()).hasMessageContaining("never elects");
+        eventually(() -> assertThat(
+                        west.describe("own-risky").partitions().get(0).leader().id())
+                .isEqualTo(replicas.get(0)));
+        assertThatThrownBy(() -> west.admin
+                        .electLeaders(ElectionType.UNCLEAN, Set.of(new TopicPartition("risky", 0)))
+                        .all()
+                        .get())
+                .hasMessageContaining("never elects");
         eventually(() -> assertThat(west.problems()).contains("leaderless"));
         sandbox.start("west/" + replicas.get(1));
         eventually(() -> assertThat(west.problems()).doesNotContain("leaderless"));
@@ -267,13 +329,17 @@ class LinkLifeIT {
         sandbox.stop("west/203");
         sandbox.useAgent("west/203", false);
         sandbox.launch("west/203");
-        eventually(() -> assertThat(Files.readString(sandbox.west().controllers().get(0).output())).containsPattern("Unable to register.*" + AgentFeature.NAME));
+        eventually(() -> assertThat(
+                        Files.readString(sandbox.west().controllers().get(0).output()))
+                .containsPattern("Unable to register.*" + AgentFeature.NAME));
         assertThat(west.admin.describeCluster().nodes().get()).hasSize(2);
 
         sandbox.twinlog("east", "link", "delete");
 
         eventually(() -> assertThat(west.admin.describeCluster().nodes().get()).hasSize(3));
-        eventually(() -> assertThat(west.topics()).contains("orders").noneMatch(topic -> topic.startsWith(Internal.PREFIX + ".main")));
+        eventually(() -> assertThat(west.topics())
+                .contains("orders")
+                .noneMatch(topic -> topic.startsWith(Internal.PREFIX + ".main")));
         west.write("orders", 0, 1);
     }
 

@@ -74,28 +74,51 @@ class LinkStoreIT {
         long epoch = west.admin.describeMetadataQuorum().quorumInfo().get().leaderEpoch();
         Node active = activeController();
         Link link = call(active, new Store.ReadLinks()).links().get(0);
-        LinkVersion stale = new LinkVersion(link.name(), link.spec().id(), link.state().version() - 1);
+        LinkVersion stale =
+                new LinkVersion(link.name(), link.spec().id(), link.state().version() - 1);
 
-        assertThat(call(active, new Store.CommitLink(stale, null, Map.of()))).isEqualTo(new Store.Committed(false, link));
-        assertThatThrownBy(() -> call(active, new Store.CommitLink(link.at(), link, Map.of("big", "x".repeat(9 << 20))))).hasMessageContaining("does not fit");
-        assertThatThrownBy(() -> call(active, new Store.CommitLink(link.at(), link, Map.of("", "{")))).isInstanceOf(Refusal.class);
-        assertThatThrownBy(() -> call(active, new Store.RaiseEpochs(stale))).hasMessageContaining("no longer at version");
-        assertThat(call(active, new ControllerCalls.MirrorTopics(link.at(), List.of(
-                new TopicSpec("same-id", taken, 1, 3, Map.of()),
-                new TopicSpec("orders", UUID.randomUUID(), 1, 3, Map.of()),
-                new TopicSpec("bad-setting", UUID.randomUUID(), 1, 3, Map.of("retention.ms", "soon"))))).refused()).containsOnlyKeys("same-id", "orders", "bad-setting");
-        assertThat(call(active, new Store.CommitLink(link.at(), link, Map.of("big", "x".repeat(4 << 20)))).applied()).isTrue();
-        assertThat(call(active, new Store.CommitLink(link.at(), link, Map.of("big", ""))).applied()).isTrue();
+        assertThat(call(active, new Store.CommitLink(stale, null, Map.of())))
+                .isEqualTo(new Store.Committed(false, link));
+        assertThatThrownBy(() ->
+                        call(active, new Store.CommitLink(link.at(), link, Map.of("big", "x".repeat(9 << 20)))))
+                .hasMessageContaining("does not fit");
+        assertThatThrownBy(() -> call(active, new Store.CommitLink(link.at(), link, Map.of("", "{"))))
+                .isInstanceOf(Refusal.class);
+        assertThatThrownBy(() -> call(active, new Store.RaiseEpochs(stale)))
+                .hasMessageContaining("no longer at version");
+        assertThat(call(
+                                active,
+                                new ControllerCalls.MirrorTopics(
+                                        link.at(),
+                                        List.of(
+                                                new TopicSpec("same-id", taken, 1, 3, Map.of()),
+                                                new TopicSpec("orders", UUID.randomUUID(), 1, 3, Map.of()),
+                                                new TopicSpec(
+                                                        "bad-setting",
+                                                        UUID.randomUUID(),
+                                                        1,
+                                                        3,
+                                                        Map.of("retention.ms", "soon")))))
+                        .refused())
+                .containsOnlyKeys("same-id", "orders", "bad-setting");
+        assertThat(call(active, new Store.CommitLink(link.at(), link, Map.of("big", "x".repeat(4 << 20))))
+                        .applied())
+                .isTrue();
+        assertThat(call(active, new Store.CommitLink(link.at(), link, Map.of("big", "")))
+                        .applied())
+                .isTrue();
         call(active, new ControllerCalls.ClaimProducerIds());
 
-        assertThat(west.admin.describeMetadataQuorum().quorumInfo().get().leaderEpoch()).isEqualTo(epoch);
+        assertThat(west.admin.describeMetadataQuorum().quorumInfo().get().leaderEpoch())
+                .isEqualTo(epoch);
     }
 
     @Test
     @Order(2)
     void aRepeatedBumpRaisesTheEpochOnce() throws Exception {
         int before = west.end("orders", 0).leaderEpoch().orElseThrow();
-        Store.Bump bump = new Store.Bump(new PartitionId(uuid(west.describe("orders").topicId()), 0), before);
+        Store.Bump bump =
+                new Store.Bump(new PartitionId(uuid(west.describe("orders").topicId()), 0), before);
         for (int i = 0; i < 2; i++) {
             call(activeController(), new Store.BumpEpochs(List.of(bump, bump)));
         }
@@ -106,14 +129,18 @@ class LinkStoreIT {
     @Order(3)
     void aControllerWithoutItsQuorumDoesNotAnswerARead() throws Exception {
         Node active = activeController();
-        List<Node> others = sandbox.west().controllers().stream().filter(node -> node.id() != active.id()).toList();
+        List<Node> others = sandbox.west().controllers().stream()
+                .filter(node -> node.id() != active.id())
+                .toList();
         others.forEach(node -> sandbox.pause(node.name()));
         try {
             assertThatThrownBy(() -> call(active, new Store.ReadLinks())).isInstanceOf(NoAnswer.class);
         } finally {
             others.forEach(node -> sandbox.resume(node.name()));
         }
-        eventually(() -> assertThat(call(activeController(), new Store.ReadLinks()).links()).hasSize(1));
+        eventually(
+                () -> assertThat(call(activeController(), new Store.ReadLinks()).links())
+                        .hasSize(1));
     }
 
     @Test
@@ -140,9 +167,15 @@ class LinkStoreIT {
         JsonNode report = sandbox.twinlog("east", "rejoin");
 
         List<String> dropped = new ArrayList<>();
-        report.get("partitions").forEach(range -> dropped.add(range.get("topic").asText() + "-" + range.get("partition") + " " + range.get("suffix_start") + ".." + range.get("suffix_end")));
+        report.get("partitions")
+                .forEach(range -> dropped.add(range.get("topic").asText() + "-" + range.get("partition") + " "
+                        + range.get("suffix_start") + ".." + range.get("suffix_end")));
         assertThat(dropped).containsExactlyInAnyOrder("late-0 0..4", "orders-0 2..5", "orders-2 0..6");
-        assertThat(sandbox.run("east", "quarantine", "export").orThrow().stdout().lines()).hasSize(4 + 3 + 6);
+        assertThat(sandbox.run("east", "quarantine", "export")
+                        .orThrow()
+                        .stdout()
+                        .lines())
+                .hasSize(4 + 3 + 6);
         east.awaitTopic("late", late, 2);
         east.awaitTopic("orders", orders, 2);
         eventually(() -> assertThat(east.end("orders", 0).offset()).isEqualTo(3));
@@ -155,10 +188,17 @@ class LinkStoreIT {
 
     private static Node activeController() throws Exception {
         int id = west.admin.describeMetadataQuorum().quorumInfo().get().leaderId();
-        return sandbox.west().controllers().stream().filter(node -> node.id() == id).findFirst().orElseThrow();
+        return sandbox.west().controllers().stream()
+                .filter(node -> node.id() == id)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static <R> R call(Node controller, Call<R> call) {
-        return Carrier.send(connections, Endpoint.parse(controller.address(Node.CONTROLLER)), Envelope.of(call, TIMEOUT, null)).open(call);
+        return Carrier.send(
+                        connections,
+                        Endpoint.parse(controller.address(Node.CONTROLLER)),
+                        Envelope.of(call, TIMEOUT, null))
+                .open(call);
     }
 }

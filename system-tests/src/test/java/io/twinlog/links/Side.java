@@ -42,15 +42,22 @@ final class Side implements AutoCloseable {
     }
 
     static void eventually(org.awaitility.core.ThrowingRunnable assertion) {
-        await().atMost(Duration.ofSeconds(60)).pollInterval(Duration.ofMillis(50)).ignoreExceptions().untilAsserted(assertion);
+        await().atMost(Duration.ofSeconds(60))
+                .pollInterval(Duration.ofMillis(50))
+                .ignoreExceptions()
+                .untilAsserted(assertion);
     }
 
     Uuid create(String topic, int partitions, Map<String, String> settings) throws Exception {
-        return admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3).configs(settings))).topicId(topic).get();
+        return admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3).configs(settings)))
+                .topicId(topic)
+                .get();
     }
 
     void grow(String topic, int partitions) throws Exception {
-        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions))).all().get();
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions)))
+                .all()
+                .get();
     }
 
     void delete(String topic) throws Exception {
@@ -59,17 +66,27 @@ final class Side implements AutoCloseable {
 
     /** A null value removes the setting. */
     void set(String topic, String key, String value) throws Exception {
-        var change = new AlterConfigOp(new ConfigEntry(key, value), value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET);
-        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change))).all().get();
+        var change = new AlterConfigOp(
+                new ConfigEntry(key, value), value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                .all()
+                .get();
     }
 
     String setting(String topic, String key) throws Exception {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        return admin.describeConfigs(List.of(resource)).all().get().get(resource).get(key).value();
+        return admin.describeConfigs(List.of(resource))
+                .all()
+                .get()
+                .get(resource)
+                .get(key)
+                .value();
     }
 
     Set<String> topics() throws Exception {
-        return admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
+        return admin.listTopics(new ListTopicsOptions().listInternal(true))
+                .names()
+                .get();
     }
 
     TopicDescription describe(String topic) throws Exception {
@@ -84,9 +101,12 @@ final class Side implements AutoCloseable {
         });
     }
 
-    org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo end(String topic, int index) throws Exception {
+    org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo end(String topic, int index)
+            throws Exception {
         TopicPartition partition = new TopicPartition(topic, index);
-        return admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition).get();
+        return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                .partitionResult(partition)
+                .get();
     }
 
     KafkaProducer<String, String> producer(Map<String, Object> more) {
@@ -98,14 +118,17 @@ final class Side implements AutoCloseable {
     void write(String topic, int partition, int records) throws Exception {
         try (var producer = producer(Map.of())) {
             for (int i = 0; i < records; i++) {
-                producer.send(new ProducerRecord<>(topic, partition, null, "record " + i)).get();
+                producer.send(new ProducerRecord<>(topic, partition, null, "record " + i))
+                        .get();
             }
         }
     }
 
     List<Long> producerIds(String topic, int index) throws Exception {
         TopicPartition partition = new TopicPartition(topic, index);
-        return admin.describeProducers(List.of(partition)).partitionResult(partition).get().activeProducers().stream().map(state -> state.producerId()).toList();
+        return admin.describeProducers(List.of(partition)).partitionResult(partition).get().activeProducers().stream()
+                .map(state -> state.producerId())
+                .toList();
     }
 
     List<String> problems() {

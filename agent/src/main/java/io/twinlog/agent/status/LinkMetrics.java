@@ -39,9 +39,13 @@ final class LinkMetrics {
         }
         Map<Metric.Series, Double> old = samples;
         samples = fresh;
-        old.keySet().stream().filter(series -> !fresh.containsKey(series)).forEach(series -> group(series).removeMetric(series.name(), series.tags()));
-        fresh.keySet().stream().filter(series -> !old.containsKey(series))
-                .forEach(series -> group(series).newGauge(series.name(), () -> samples.getOrDefault(series, Double.NaN), series.tags()));
+        old.keySet().stream()
+                .filter(series -> !fresh.containsKey(series))
+                .forEach(series -> group(series).removeMetric(series.name(), series.tags()));
+        fresh.keySet().stream()
+                .filter(series -> !old.containsKey(series))
+                .forEach(series -> group(series)
+                        .newGauge(series.name(), () -> samples.getOrDefault(series, Double.NaN), series.tags()));
     }
 
     private static KafkaMetricsGroup group(Metric.Series series) {

@@ -98,7 +98,8 @@ public final class StatusService implements Component {
 
     private static Findings silent(Link link, int broker, Throwable failure) {
         return only(List.of(new Problem(
-                "broker-silent", !link.phase().writerSide(),
+                "broker-silent",
+                !link.phase().writerSide(),
                 "Broker " + broker + " did not report (" + Futures.message(failure) + "), so the figures leave it out.",
                 "Look at that broker's log, or stop it so that others take over its partitions.")));
     }

@@ -20,14 +20,27 @@ public enum Metric {
     PARTITIONS("PartitionCount", LinkStatus::partitions),
     LAG_RECORDS("LagRecords", LinkStatus::lagRecords),
     MAX_LAG_MS("MaxLagMs", Metric::maxLagMs),
-    UNKNOWN_LAGS("UnknownLagPartitionCount", status -> status.lags().stream().filter(lag -> lag.lagRecords() == null).count()),
+    UNKNOWN_LAGS(
+            "UnknownLagPartitionCount",
+            status -> status.lags().stream()
+                    .filter(lag -> lag.lagRecords() == null)
+                    .count()),
     POINT_AGE_MS("RecoveryPointAgeMs", status -> status.figures().get("recovery_point_age_ms")),
     RECORDS_AT_RISK("RecordsAtRisk", status -> status.figures().get("records_at_risk")),
     UNPROTECTED_TOPICS("UnprotectedTopicCount", status -> status.figures().get("unprotected_topics")),
-    BLOCKING_PROBLEMS("BlockingProblemCount", status -> status.problems().stream().filter(Problem::blocking).count()),
+    BLOCKING_PROBLEMS(
+            "BlockingProblemCount",
+            status -> status.problems().stream().filter(Problem::blocking).count()),
     SYNC_AGE_MS("Sync", "SuccessAgeMs", "kind", status -> bySync(status, sync -> number(sync.successAgeMs()))),
     SYNC_FAILING("Sync", "Failing", "kind", status -> bySync(status, sync -> flag(sync.lastError() != null))),
-    PROBLEM("Problem", "Present", "code", status -> status.problems().stream().map(Problem::code).distinct().collect(Collectors.toMap(code -> code, code -> 1.0)));
+    PROBLEM(
+            "Problem",
+            "Present",
+            "code",
+            status -> status.problems().stream()
+                    .map(Problem::code)
+                    .distinct()
+                    .collect(Collectors.toMap(code -> code, code -> 1.0)));
 
     public static final String DOMAIN = "twinlog";
 
@@ -55,7 +68,9 @@ public enum Metric {
     public static Map<Series, Double> sample(LinkStatus status) {
         Map<Series, Double> samples = new LinkedHashMap<>();
         for (Metric metric : values()) {
-            metric.values.apply(status).forEach((tagValue, value) -> samples.put(metric.series(status.link(), tagValue), value));
+            metric.values
+                    .apply(status)
+                    .forEach((tagValue, value) -> samples.put(metric.series(status.link(), tagValue), value));
         }
         return samples;
     }
@@ -70,7 +85,12 @@ public enum Metric {
 
     private static @Nullable Long maxLagMs(LinkStatus status) {
         boolean known = status.lagRecords() != null && status.lags().stream().allMatch(lag -> lag.lagMs() != null);
-        return known ? status.lags().stream().mapToLong(lag -> Objects.requireNonNull(lag.lagMs())).max().orElse(0) : null;
+        return known
+                ? status.lags().stream()
+                        .mapToLong(lag -> Objects.requireNonNull(lag.lagMs()))
+                        .max()
+                        .orElse(0)
+                : null;
     }
 
     private static Map<String, Double> bySync(LinkStatus status, Function<SyncHealth, Double> value) {

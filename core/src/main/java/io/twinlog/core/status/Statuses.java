@@ -21,23 +21,48 @@ public final class Statuses {
     private Statuses() {}
 
     /** @param peer what the other cluster's brokers found; null if it does not answer */
-    public static LinkStatus of(String clusterId, Steps.ProtocolView protocol, List<LocalCluster.Topic> topics, Findings local, @Nullable Findings peer) {
+    public static LinkStatus of(
+            String clusterId,
+            Steps.ProtocolView protocol,
+            List<LocalCluster.Topic> topics,
+            Findings local,
+            @Nullable Findings peer) {
         Link link = protocol.link();
         LinkState peerState = protocol.peer();
         boolean writerSide = link.phase().writerSide();
-        Findings found = (peer == null ? local : local.withPeer(peer, writerSide ? "standby" : "writer")).covering(topics);
+        Findings found =
+                (peer == null ? local : local.withPeer(peer, writerSide ? "standby" : "writer")).covering(topics);
         List<Problem> problems = new ArrayList<>(protocol.problems());
         problems.addAll(found.problems());
         // While the other cluster is silent every sync fails, and the protocol has said why.
         if (peerState != null) {
-            found.syncs().stream().filter(Statuses::isStalled).map(Statuses::stalled).forEach(problems::add);
+            found.syncs().stream()
+                    .filter(Statuses::isStalled)
+                    .map(Statuses::stalled)
+                    .forEach(problems::add);
         }
         problems.sort(Comparator.comparing(problem -> !problem.blocking()));
-        boolean measured = peerState != null && (link.phase().mirrors() || (peer != null && writerSide && peerState.phase().mirrors()));
-        return new LinkStatus(link.name(), clusterId, link.spec().peerClusterId(), link.phase().role(), link.phase(), link.generation(), protocol.promotable(),
-                link.spec().paused(), peerState == null ? null : peerState.phase().role(), protocol.activity(), measured ? found.lagRecords() : null, topics.size(),
-                topics.stream().mapToInt(LocalCluster.Topic::partitions).sum(), found.lags(), found.figures(),
-                Stream.concat(protocol.syncs().stream(), found.syncs().stream()).toList(), problems);
+        boolean measured = peerState != null
+                && (link.phase().mirrors()
+                        || (peer != null && writerSide && peerState.phase().mirrors()));
+        return new LinkStatus(
+                link.name(),
+                clusterId,
+                link.spec().peerClusterId(),
+                link.phase().role(),
+                link.phase(),
+                link.generation(),
+                protocol.promotable(),
+                link.spec().paused(),
+                peerState == null ? null : peerState.phase().role(),
+                protocol.activity(),
+                measured ? found.lagRecords() : null,
+                topics.size(),
+                topics.stream().mapToInt(LocalCluster.Topic::partitions).sum(),
+                found.lags(),
+                found.figures(),
+                Stream.concat(protocol.syncs().stream(), found.syncs().stream()).toList(),
+                problems);
     }
 
     private static boolean isStalled(SyncHealth sync) {
@@ -48,7 +73,10 @@ public final class Statuses {
     private static Problem stalled(SyncHealth sync) {
         Long ageMs = sync.successAgeMs();
         String when = ageMs == null ? "has not succeeded yet" : "last succeeded " + ageMs / 1000 + " s ago";
-        return new Problem("sync-failing", true, "The sync of " + sync.kind() + " " + when + " (" + sync.lastError() + ").",
+        return new Problem(
+                "sync-failing",
+                true,
+                "The sync of " + sync.kind() + " " + when + " (" + sync.lastError() + ").",
                 "Remove the cause; until then a failover loses what has changed since.");
     }
 }

@@ -23,11 +23,15 @@ class MonitoringFilesTest {
         assertThat(rules).hasSize(Metric.values().length);
         for (Metric metric : Metric.values()) {
             Metric.Series series = metric.series("main", "some-tag");
-            String tags = series.tags().entrySet().stream().map(tag -> ", " + tag).collect(Collectors.joining());
+            String tags =
+                    series.tags().entrySet().stream().map(tag -> ", " + tag).collect(Collectors.joining());
             String bean = Metric.DOMAIN + "<type=" + series.type() + ", name=" + series.name() + tags + "><>Value";
-            List<String> names = rules.keySet().stream().filter(name -> bean.matches(rules.get(name))).toList();
+            List<String> names = rules.keySet().stream()
+                    .filter(name -> bean.matches(rules.get(name)))
+                    .toList();
             assertThat(names).as(bean).hasSize(1);
-            assertThat(manual).contains("| `" + series.type() + "` | `" + series.name() + "` | `" + names.get(0) + "` |");
+            assertThat(manual)
+                    .contains("| `" + series.type() + "` | `" + series.name() + "` | `" + names.get(0) + "` |");
         }
     }
 
@@ -35,12 +39,18 @@ class MonitoringFilesTest {
     void alertsAndTheDashboardUseOnlyExportedNames() throws IOException {
         for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
             String text = Files.readString(ROOT.resolve("monitoring").resolve(file));
-            List<String> used = Pattern.compile("twinlog_\\w+").matcher(text).results().map(match -> match.group()).toList();
+            List<String> used = Pattern.compile("twinlog_\\w+")
+                    .matcher(text)
+                    .results()
+                    .map(match -> match.group())
+                    .toList();
             assertThat(used).as(file).isNotEmpty().isSubsetOf(rules().keySet());
         }
     }
 
     private static Map<String, String> rules() throws IOException {
-        return RULE.matcher(Files.readString(ROOT.resolve("monitoring/jmx-exporter.yml"))).results().collect(Collectors.toMap(rule -> rule.group(2), rule -> rule.group(1)));
+        return RULE.matcher(Files.readString(ROOT.resolve("monitoring/jmx-exporter.yml")))
+                .results()
+                .collect(Collectors.toMap(rule -> rule.group(2), rule -> rule.group(1)));
     }
 }

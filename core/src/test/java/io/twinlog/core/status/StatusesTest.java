@@ -21,7 +21,8 @@ class StatusesTest {
 
     @Test
     void lagIsTheSumWithTheWorstPartitionFirst() {
-        LinkStatus status = status(Phase.FOLLOWING, Phase.WRITING, Findings.merge(List.of(lags(lag(0, 3)), lags(lag(1, 40)))), NOTHING);
+        LinkStatus status = status(
+                Phase.FOLLOWING, Phase.WRITING, Findings.merge(List.of(lags(lag(0, 3)), lags(lag(1, 40)))), NOTHING);
         assertThat(status.lagRecords()).isEqualTo(43);
         assertThat(status.lags()).extracting(PartitionLag::partition).containsExactly(1, 0);
     }
@@ -31,33 +32,45 @@ class StatusesTest {
         LinkStatus status = status(Phase.FOLLOWING, Phase.WRITING, lags(lag(0, 0)), NOTHING);
         assertThat(status.lagRecords()).isNull();
         assertThat(status.lags().get(0)).isEqualTo(new PartitionLag("orders", 1, null, null));
-        assertThat(Metric.sample(status).get(Metric.LAG_RECORDS.series("main", ""))).isNaN();
-        assertThat(Metric.sample(status).get(Metric.MAX_LAG_MS.series("main", ""))).isNaN();
+        assertThat(Metric.sample(status).get(Metric.LAG_RECORDS.series("main", "")))
+                .isNaN();
+        assertThat(Metric.sample(status).get(Metric.MAX_LAG_MS.series("main", "")))
+                .isNaN();
     }
 
     @Test
     void lagIsUnknownWhileTheWriterIsSilent() {
-        assertThat(status(Phase.FOLLOWING, null, lags(lag(0, 0), lag(1, 0)), null).lagRecords()).isNull();
+        assertThat(status(Phase.FOLLOWING, null, lags(lag(0, 0), lag(1, 0)), null)
+                        .lagRecords())
+                .isNull();
     }
 
     @Test
     void theWriterShowsTheStandbysLag() {
-        assertThat(status(Phase.WRITING, Phase.FOLLOWING, NOTHING, lags(lag(0, 1), lag(1, 2))).lagRecords()).isEqualTo(3);
-        assertThat(status(Phase.WRITING, Phase.FOLLOWING, NOTHING, null).lagRecords()).isNull();
+        assertThat(status(Phase.WRITING, Phase.FOLLOWING, NOTHING, lags(lag(0, 1), lag(1, 2)))
+                        .lagRecords())
+                .isEqualTo(3);
+        assertThat(status(Phase.WRITING, Phase.FOLLOWING, NOTHING, null).lagRecords())
+                .isNull();
     }
 
     @Test
     void oneBrokersFailingSyncIsNotHiddenByTheOthers() {
-        Findings merged = Findings.merge(List.of(sync(5L, null), sync(Statuses.STALLED_MS + 1, "no leader"), sync(7L, null)));
-        assertThat(status(Phase.FOLLOWING, Phase.WRITING, merged, NOTHING).problems()).singleElement().satisfies(problem -> {
-            assertThat(problem.blocking()).isTrue();
-            assertThat(problem.text()).contains("groups", "30 s ago", "no leader");
-        });
+        Findings merged =
+                Findings.merge(List.of(sync(5L, null), sync(Statuses.STALLED_MS + 1, "no leader"), sync(7L, null)));
+        assertThat(status(Phase.FOLLOWING, Phase.WRITING, merged, NOTHING).problems())
+                .singleElement()
+                .satisfies(problem -> {
+                    assertThat(problem.blocking()).isTrue();
+                    assertThat(problem.text()).contains("groups", "30 s ago", "no leader");
+                });
     }
 
     @Test
     void aDeadWriterDoesNotBlockAFailover() {
-        assertThat(status(Phase.FOLLOWING, null, sync(600_000L, "no answer"), null).problems()).isEmpty();
+        assertThat(status(Phase.FOLLOWING, null, sync(600_000L, "no answer"), null)
+                        .problems())
+                .isEmpty();
     }
 
     @Test
@@ -68,7 +81,8 @@ class StatusesTest {
 
     private static LinkStatus status(Phase phase, Phase peerPhase, Findings local, Findings peer) {
         LinkState peerState = peerPhase == null ? null : new LinkState(1, peerPhase, 1);
-        var protocol = new Steps.ProtocolView(Fixtures.link(Fixtures.everything(), phase), true, peerState, List.of(), List.of(), null);
+        var protocol = new Steps.ProtocolView(
+                Fixtures.link(Fixtures.everything(), phase), true, peerState, List.of(), List.of(), null);
         return Statuses.of("here", protocol, TOPICS, local, peer);
     }
 

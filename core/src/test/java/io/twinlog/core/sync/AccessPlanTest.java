@@ -15,21 +15,30 @@ class AccessPlanTest {
 
     @Test
     void aSharedEntryIsAddedChangedAndRevoked() {
-        assertThat(AccessPlan.between(List.of(ALICE), List.of(), Set.of())).isEqualTo(new AccessPlan(List.of(ALICE), List.of(), List.of(), SHARED));
-        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), SHARED).put()).containsExactly(ROTATED);
-        assertThat(AccessPlan.between(List.of(), List.of(ALICE), SHARED)).isEqualTo(new AccessPlan(List.of(), List.of(ALICE), List.of(), Set.of()));
+        assertThat(AccessPlan.between(List.of(ALICE), List.of(), Set.of()))
+                .isEqualTo(new AccessPlan(List.of(ALICE), List.of(), List.of(), SHARED));
+        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), SHARED).put())
+                .containsExactly(ROTATED);
+        assertThat(AccessPlan.between(List.of(), List.of(ALICE), SHARED))
+                .isEqualTo(new AccessPlan(List.of(), List.of(ALICE), List.of(), Set.of()));
     }
 
     @Test
     void theStandbysOwnEntriesAreNeitherOverwrittenNorRemoved() {
-        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), Set.of())).isEqualTo(new AccessPlan(List.of(), List.of(), List.of(ROTATED), Set.of()));
-        assertThat(AccessPlan.between(List.of(), List.of(ALICE), Set.of()).remove()).isEmpty();
+        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), Set.of()))
+                .isEqualTo(new AccessPlan(List.of(), List.of(), List.of(ROTATED), Set.of()));
+        assertThat(AccessPlan.between(List.of(), List.of(ALICE), Set.of()).remove())
+                .isEmpty();
     }
 
     @Test
     void aRevokedEntryDoesNotComeBackThroughALinkInTheOtherDirection() {
-        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(), SHARED).put()).isEmpty();
-        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(ALICE), SHARED).remove()).isEmpty();
+        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(), SHARED)
+                        .put())
+                .isEmpty();
+        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(ALICE), SHARED)
+                        .remove())
+                .isEmpty();
     }
 
     @Test
@@ -41,8 +50,10 @@ class AccessPlanTest {
     @Test
     void principalsMatchWithOrWithoutTheirTypeAndSuperUsersNever() {
         NameFilter principals = new NameFilter(List.of("app-.*", "User:ops"), List.of("User:app-test"));
-        AccessScope scope = new AccessScope(Fixtures.spec("main", "peer", NameFilter.ALL, NameFilter.ALL, principals), Set.of("User:app-root"));
-        assertThat(Stream.of("app-pay", "ops", "app-test", "app-root", "other").filter(scope::coversUser)).containsExactly("app-pay", "ops");
+        AccessScope scope = new AccessScope(
+                Fixtures.spec("main", "peer", NameFilter.ALL, NameFilter.ALL, principals), Set.of("User:app-root"));
+        assertThat(Stream.of("app-pay", "ops", "app-test", "app-root", "other").filter(scope::coversUser))
+                .containsExactly("app-pay", "ops");
     }
 
     private static AccessEntry credential(String secret) {

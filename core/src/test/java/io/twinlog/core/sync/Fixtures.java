@@ -19,7 +19,18 @@ public final class Fixtures {
 
     public static LinkSpec spec(String name, String peer, NameFilter topics, NameFilter groups, NameFilter principals) {
         UUID id = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
-        return new LinkSpec(name, id, peer, List.of("peer:9092"), "http://witness", topics, groups, principals, List.of(), 0, false);
+        return new LinkSpec(
+                name,
+                id,
+                peer,
+                List.of("peer:9092"),
+                "http://witness",
+                topics,
+                groups,
+                principals,
+                List.of(),
+                0,
+                false);
     }
 
     public static LinkSpec everything() {

@@ -23,39 +23,49 @@ class LinkRulesTest {
     @Test
     void aLinkDoesNotOverlapItselfOrOneThatExcludesIt() {
         NameFilter rest = new NameFilter(List.of(".*"), List.of("pay.*"));
-        assertThatCode(() -> LinkRules.checkOverlap(PAY, LINKS, List.of("payments"))).doesNotThrowAnyException();
+        assertThatCode(() -> LinkRules.checkOverlap(PAY, LINKS, List.of("payments")))
+                .doesNotThrowAnyException();
         assertThatCode(() -> check("west", rest, rest, "payments", "orders")).doesNotThrowAnyException();
     }
 
     @Test
     void overlapsAreRefusedEvenBeforeATopicExists() {
-        assertThatThrownBy(() -> check("west", only(".*ments"), NameFilter.NONE, "payments")).hasMessageContaining("already covers payments");
-        assertThatThrownBy(() -> check("west", NameFilter.ALL, NameFilter.NONE)).hasMessageContaining("already covers topics");
-        assertThatThrownBy(() -> check("west", only("orders"), NameFilter.ALL)).hasMessageContaining("already covers groups");
+        assertThatThrownBy(() -> check("west", only(".*ments"), NameFilter.NONE, "payments"))
+                .hasMessageContaining("already covers payments");
+        assertThatThrownBy(() -> check("west", NameFilter.ALL, NameFilter.NONE))
+                .hasMessageContaining("already covers topics");
+        assertThatThrownBy(() -> check("west", only("orders"), NameFilter.ALL))
+                .hasMessageContaining("already covers groups");
     }
 
     @Test
     void aChainIsRefusedAsOne() {
-        assertThatThrownBy(() -> check("north", only("payments"), NameFilter.NONE, "payments")).hasMessageContaining("chains");
+        assertThatThrownBy(() -> check("north", only("payments"), NameFilter.NONE, "payments"))
+                .hasMessageContaining("chains");
     }
 
     @Test
     void theStandbyMayOnlyHaveCopies() {
         List<LocalCluster.Topic> writer = List.of(topic("a", 1));
         assertThatCode(() -> LinkRules.checkConflicts(writer, writer)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> LinkRules.checkConflicts(writer, List.of(topic("a", 2)))).hasMessageContaining("another topic ID");
-        assertThatThrownBy(() -> LinkRules.checkConflicts(writer, List.of(topic("b", 2)))).hasMessageContaining("the writer lacks");
+        assertThatThrownBy(() -> LinkRules.checkConflicts(writer, List.of(topic("a", 2))))
+                .hasMessageContaining("another topic ID");
+        assertThatThrownBy(() -> LinkRules.checkConflicts(writer, List.of(topic("b", 2))))
+                .hasMessageContaining("the writer lacks");
     }
 
     @Test
     void tieredStorageAndUnequalCoordinatorsAreRefused() {
         TopicSpec tiered = new TopicSpec("cold", new UUID(0, 1), 1, 3, Map.of(TopicSettings.TIERED, "TRUE"));
-        assertThatThrownBy(() -> LinkRules.checkSupported(new Catalog(List.of(tiered), List.of(), Map.of(), 3))).hasMessageContaining("cold");
-        assertThatThrownBy(() -> LinkRules.checkCoordinators(Shadow.OFFSETS, 50, 6)).hasMessageContaining("offsets.topic.num.partitions=50");
+        assertThatThrownBy(() -> LinkRules.checkSupported(new Catalog(List.of(tiered), List.of(), Map.of(), 3)))
+                .hasMessageContaining("cold");
+        assertThatThrownBy(() -> LinkRules.checkCoordinators(Shadow.OFFSETS, 50, 6))
+                .hasMessageContaining("offsets.topic.num.partitions=50");
     }
 
     @net.jqwik.api.Property(seed = "1")
-    void aClustersProducerIdsLeaveTheSharedRangeOnceAndNeverGoBack(@net.jqwik.api.ForAll String clusterId, @net.jqwik.api.ForAll int issued) {
+    void aClustersProducerIdsLeaveTheSharedRangeOnceAndNeverGoBack(
+            @net.jqwik.api.ForAll String clusterId, @net.jqwik.api.ForAll int issued) {
         long next = ProducerIdRanges.nextWhenLinked(clusterId, Math.abs((long) issued));
         assertThat(ProducerIdRanges.rangeOf(next)).isPositive();
         assertThat(next).isLessThan(Long.MAX_VALUE - (1L << 40));

@@ -16,7 +16,8 @@ class TopicPlanTest {
 
     @Test
     void equalTopicsNeedNothingWhateverEachClusterThrottles() {
-        TopicPlan plan = plan(catalog(topic(1, 4, Map.of(THROTTLED, "0:1"))), catalog(topic(1, 4, Map.of(THROTTLED, "0:7"))));
+        TopicPlan plan =
+                plan(catalog(topic(1, 4, Map.of(THROTTLED, "0:1"))), catalog(topic(1, 4, Map.of(THROTTLED, "0:7"))));
         assertThat(plan.changes()).isEmpty();
         assertThat(plan.problems()).isEmpty();
     }
@@ -24,7 +25,10 @@ class TopicPlanTest {
     @Test
     void copiesAreCreatedGrownAndReconfigured() {
         TopicSpec wanted = topic(1, 4, Map.of("retention.ms", "5"));
-        for (Catalog standby : List.of(catalog(), catalog(topic(1, 2, wanted.settings())), catalog(topic(1, 4, Map.of("cleanup.policy", "compact"))))) {
+        for (Catalog standby : List.of(
+                catalog(),
+                catalog(topic(1, 2, wanted.settings())),
+                catalog(topic(1, 4, Map.of("cleanup.policy", "compact"))))) {
             assertThat(plan(catalog(wanted), standby).changes()).containsExactly(wanted);
         }
     }
@@ -44,7 +48,9 @@ class TopicPlanTest {
 
     @Test
     void partitionsThatTheWriterLacksAreFound() {
-        assertThat(plan(catalog(topic(1, 2, Map.of())), catalog(topic(1, 4, Map.of()))).oversized()).containsExactly(topic(1, 2, Map.of()));
+        assertThat(plan(catalog(topic(1, 2, Map.of())), catalog(topic(1, 4, Map.of())))
+                        .oversized())
+                .containsExactly(topic(1, 2, Map.of()));
     }
 
     @Test
@@ -57,16 +63,22 @@ class TopicPlanTest {
 
     @Test
     void fewerReplicasAndUnknownSettingsAreNamed() {
-        TopicPlan plan = plan(catalog(topic(1, 1, Map.of("later.setting", "x"))), new Catalog(List.of(), List.of(), Map.of(), 2));
+        TopicPlan plan = plan(
+                catalog(topic(1, 1, Map.of("later.setting", "x"))), new Catalog(List.of(), List.of(), Map.of(), 2));
         assertThat(plan.changes()).containsExactly(new TopicSpec("orders", new UUID(0, 1), 1, 2, Map.of()));
         assertThat(plan.problems()).extracting(Problem::code).containsExactly("weaker-replication", "unknown-settings");
     }
 
     @Test
     void aShadowIsLikeItsSourceButForItsNameAndId() {
-        TopicSpec source = new TopicSpec("__consumer_offsets", new UUID(0, 9), 50, 3, Map.of("cleanup.policy", "compact"));
-        TopicSpec shadow = plan(new Catalog(List.of(), List.of(source), Map.of(), 3), catalog()).changes().get(0);
-        assertThat(shadow).isEqualTo(new TopicSpec(Shadow.OFFSETS.topic(Fixtures.everything()), shadow.id(), 50, 3, source.settings()));
+        TopicSpec source =
+                new TopicSpec("__consumer_offsets", new UUID(0, 9), 50, 3, Map.of("cleanup.policy", "compact"));
+        TopicSpec shadow = plan(new Catalog(List.of(), List.of(source), Map.of(), 3), catalog())
+                .changes()
+                .get(0);
+        assertThat(shadow)
+                .isEqualTo(new TopicSpec(
+                        Shadow.OFFSETS.topic(Fixtures.everything()), shadow.id(), 50, 3, source.settings()));
         assertThat(shadow.id()).isNotEqualTo(source.id());
     }
 
