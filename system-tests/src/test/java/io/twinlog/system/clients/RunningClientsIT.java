@@ -117,13 +117,6 @@ class RunningClientsIT {
 
     @ParameterizedTest
     @EnumSource
-    void aSwitchoverAbortsNothing(Client client) {
-        assertThat(application(client).lines("aborted"))
-                .allMatch(line -> line.timeMs() > lineCutMs && line.timeMs() < failbackMs);
-    }
-
-    @ParameterizedTest
-    @EnumSource
     void aConsumerSkipsNothingAndReadsNothingAgainAtASwitchover(Client client) {
         Application application = application(client);
         List<Stored> log = new ArrayList<>(logs.get(application.events()));

@@ -1,0 +1,309 @@
+package io.twinlog.system.clients;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.coordinator.group.OffsetAndMetadata;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.TransactionDescription;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.HashMap;
+import io.twinlog.core.link.Internal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static io.twinlog.system.clients.Wire.get;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What single producers meet at each step of one story: east writes, switches over to west, is failed back to while
+ * west is isolated, and switches over again. The link covers only the names that start with "linked".
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ProducersIT {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+    private static final String TRANSFERS = "linked-transfers";
+    private static final String SEQUENCES = "linked-sequences";
+    private static final String PROBES = "linked-probes";
+    private static final long GAPPED = 900_001;
+    private static final long GAPPED_LATER = 900_002;
+    private static final long PROBER = 900_003;
+
+    private final List<KafkaProducer<String, String>> producers = new ArrayList<>();
+    private final Map<String, TransactionDescription> committing = new HashMap<>();
+    private Sandbox sandbox;
+    private Wire east;
+    private Wire west;
+    private KafkaProducer<String, String> zombie;
+    private KafkaProducer<String, String> sleeper;
+    private KafkaProducer<String, String> bornLate;
+
+    @BeforeAll
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+        sandbox = Sandbox.up(dir, new SandboxOptions().withoutLink());
+        east = new Wire(sandbox.east().direct());
+        west = new Wire(sandbox.west().direct());
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            get(admin.createTopics(Stream.of(TRANSFERS, SEQUENCES, PROBES, "local")
+                            .map(name -> new NewTopic(name, 1, (short) 3))
+                            .toList())
+                    .all());
+        }
+        sandbox.link("--topics=linked.*", "--groups=linked.*");
+    }
+
+    @AfterAll
+    void stop() {
+        producers.forEach(producer -> producer.close(Duration.ZERO));
+        Stream.of(east, west).filter(Objects::nonNull).forEach(Wire::close);
+        Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
+    }
+
+    @Test
+    @Order(1)
+    void theStandbysDirectListenerServesReadsAndRefusesChangesForGood() {
+        send(producer(sandbox.east().direct(), Map.of()), PROBES, "first");
+
+        assertThatThrownBy(() -> send(producer(sandbox.west().direct(), Map.of()), PROBES, "refused"))
+                .hasRootCauseInstanceOf(PolicyViolationException.class)
+                .hasMessageContaining("not the writer of link main");
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.west().direct()))) {
+            assertThatThrownBy(() -> get(admin.deleteRecords(
+                                    Map.of(new TopicPartition(PROBES, 0), RecordsToDelete.beforeOffset(-1)))
+                            .all()))
+                    .isInstanceOf(PolicyViolationException.class);
+        }
+        Await.until(LIMIT, () -> values(WEST, PROBES).equals(List.of("first")), () -> "west does not serve the record");
+    }
+
+    @Test
+    @Order(2)
+    void twinlogsTopicsAreOutOfReachAndOutOfPatterns() {
+        String direct = sandbox.west().direct();
+        String own;
+        try (Admin admin = Admin.create(sandbox.clientSettings(direct))) {
+            own = get(admin.listTopics(new ListTopicsOptions().listInternal(true)).names()).stream()
+                    .filter(Internal::isTwinlogs)
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(get(admin.listTopics().names())).noneMatch(Internal::isTwinlogs);
+        }
+
+        assertThatThrownBy(() -> send(producer(direct, Map.of()), own, "refused"))
+                .hasRootCauseInstanceOf(TopicAuthorizationException.class);
+        assertThatThrownBy(() -> Stored.readAll(direct, own)).isInstanceOf(TopicAuthorizationException.class);
+    }
+
+    @Test
+    @Order(3)
+    void aFollowingListenerServesOnlyItsLink() {
+        for (String listeners : List.of(sandbox.east().clients(), sandbox.west().clients())) {
+            assertThatThrownBy(() -> send(producer(listeners, Map.of()), "local", "refused"))
+                    .hasRootCauseInstanceOf(TopicAuthorizationException.class);
+            try (Admin admin = Admin.create(sandbox.clientSettings(listeners))) {
+                assertThat(get(admin.listTopics().names())).containsExactlyInAnyOrder(TRANSFERS, SEQUENCES, PROBES);
+                assertThatThrownBy(() -> get(admin.listConsumerGroupOffsets("local").all()))
+                        .isInstanceOf(GroupAuthorizationException.class);
+            }
+        }
+    }
+
+    @Test
+    @Order(4)
+    void clientsThatKnowOnlyTheStandbyReachTheWriter() {
+        // Under this name the admin client is not recognised, and is told of the standby's brokers too.
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", sandbox.west().clients(), "client.id", "tool"))) {
+            get(admin.createTopics(List.of(new NewTopic("linked-new", 1, (short) 3))).all());
+            send(producer(sandbox.west().clients(), Map.of()), "linked-new", "sent");
+            get(admin.alterConsumerGroupOffsets(
+                            "linked-group", Map.of(new TopicPartition(PROBES, 0), new OffsetAndMetadata(1)))
+                    .all());
+
+            assertThat(get(admin.describeCluster().clusterId())).isEqualTo(sandbox.east().clusterId());
+            assertThat(get(admin.listGroups().all())).extracting(GroupListing::groupId).containsExactly("linked-group");
+        }
+        assertThat(values(EAST, "linked-new")).containsExactly("sent");
+    }
+
+    @Test
+    @Order(5)
+    void atASwitchoverOnlyAnOpenTransactionAborts() {
+        zombie = transactor("twice");
+        sleeper = transactor("twice");
+        KafkaProducer<String, String> idle = transactor("idle");
+        KafkaProducer<String, String> open = transactor("open");
+        commit(sleeper, "sleeper before");
+        commit(idle, "idle before");
+        open.beginTransaction();
+        send(open, TRANSFERS, "open, first half");
+
+        sandbox.awaitPromotable(WEST);
+        sandbox.twinlog(WEST, "switchover");
+
+        commit(idle, "idle after");
+        assertAbortsAndGoesOn(open, "open after");
+        assertThat(transfers(WEST, "open after"))
+                .containsExactly("sleeper before", "idle before", "idle after", "open after");
+    }
+
+    @Test
+    @Order(6)
+    void anIsolatedWriterRefusesWritesBeforeTheOtherTakesAny() {
+        for (long producerId : List.of(GAPPED, GAPPED_LATER)) {
+            assertThat(west.produceUntilAnswered(SEQUENCES, producerId, 0).errorCode()).isZero();
+        }
+        commitByHand("survived-5", 5);
+        commitByHand("survived-4", 4);
+        // The standby shows a commit only once a failover would keep it.
+        transfers(EAST, "survived-4");
+        Await.until(LIMIT, () -> values(EAST, SEQUENCES).size() == 2, () -> "east lacks the first batches");
+        sandbox.awaitPromotable(EAST);
+        sandbox.cut(WEST, EAST);
+        for (long producerId : List.of(GAPPED, GAPPED_LATER)) {
+            assertThat(west.produceUntilAnswered(SEQUENCES, producerId, 1).errorCode()).isZero();
+        }
+        commitByHand("lost", 5);
+        bornLate = transactor("born-late");
+        commit(bornLate, "lost too");
+        assertThat(east.produce(SEQUENCES, GAPPED, 2, -1).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+
+        sandbox.isolate(WEST);
+        sandbox.twinlog(EAST, "failover");
+
+        assertThat(west.produce(PROBES, PROBER, 0, 1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(values(WEST, PROBES)).containsExactly("first");
+    }
+
+    @Test
+    @Order(7)
+    void aGapIsCrossedOnceAndNotByABatchThatOvertookARefusedOne() {
+        // This connection had batch 2 refused while east was the standby.
+        assertThat(east.produce(SEQUENCES, GAPPED, 3, -1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+
+        assertThat(east.produceUntilAnswered(SEQUENCES, GAPPED, 0).baseOffset()).isZero();
+        assertThat(east.produceUntilAnswered(SEQUENCES, GAPPED, 2).baseOffset()).isEqualTo(2);
+        assertThat(east.produceUntilAnswered(SEQUENCES, GAPPED, 4).errorCode())
+                .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+        assertThat(values(EAST, SEQUENCES)).containsExactly("0", "0", "2");
+    }
+
+    @Test
+    @Order(8)
+    void aRepeatedCommitSucceedsExactlyIfItSurvivedAlsoAfterItsCoordinatorMoved() {
+        String coordinator = EAST + "/" + east.coordinator("survived-5").id();
+        sandbox.stop(coordinator);
+        sandbox.start(coordinator);
+        east.disconnect();
+
+        assertThat(east.commit(committing.get("survived-5"), "survived-5", 5)).isEqualTo(Errors.NONE);
+        assertThat(east.commit(committing.get("survived-4"), "survived-4", 4)).isEqualTo(Errors.NONE);
+        assertThat(east.commit(committing.get("lost"), "lost", 5)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+        bornLate.beginTransaction();
+        assertAbortsAndGoesOn(bornLate, "born late");
+        assertThat(transfers(EAST, "born late")).contains("survived-5", "survived-4").noneMatch(one -> one.startsWith("lost"));
+    }
+
+    @Test
+    @Order(9)
+    void producersThatSleptThroughEveryFlipAreStillToldApart() {
+        sandbox.heal(WEST);
+        sandbox.twinlog(WEST, "rejoin");
+        sandbox.twinlog(WEST, "switchover");
+
+        zombie.beginTransaction();
+        assertThatThrownBy(() -> send(zombie, TRANSFERS, "zombie")).isInstanceOf(RuntimeException.class);
+        assertThatThrownBy(zombie::abortTransaction).isInstanceOf(ProducerFencedException.class);
+        sleeper.beginTransaction();
+        assertAbortsAndGoesOn(sleeper, "sleeper after");
+        assertThat(west.commit(committing.get("survived-5"), "survived-5", 5)).isEqualTo(Errors.NONE);
+        assertThat(west.commit(committing.get("lost"), "lost", 5)).isNotEqualTo(Errors.NONE);
+        assertThat(west.produceUntilAnswered(SEQUENCES, GAPPED_LATER, 2).baseOffset()).isEqualTo(3);
+        assertThat(transfers(WEST, "sleeper after")).doesNotContain("zombie", "lost", "second half");
+    }
+
+    private void assertAbortsAndGoesOn(KafkaProducer<String, String> producer, String next) {
+        assertThatThrownBy(() -> send(producer, TRANSFERS, "second half"))
+                .hasRootCauseInstanceOf(TransactionAbortableException.class);
+        producer.abortTransaction();
+        commit(producer, next);
+    }
+
+    /** Commits on west in the given version of the protocol; the producer itself never hears of it. */
+    private void commitByHand(String transactionalId, int version) {
+        KafkaProducer<String, String> producer = transactor(transactionalId);
+        producer.beginTransaction();
+        send(producer, TRANSFERS, transactionalId);
+        committing.put(transactionalId, west.describe(transactionalId));
+        assertThat(west.commit(committing.get(transactionalId), transactionalId, version)).isEqualTo(Errors.NONE);
+    }
+
+    private List<String> transfers(String cluster, String last) {
+        Await.until(LIMIT, () -> values(cluster, TRANSFERS).contains(last), () -> cluster + " does not show " + last);
+        return values(cluster, TRANSFERS);
+    }
+
+    private List<String> values(String cluster, String topic) {
+        return Stored.readAll(sandbox.cluster(cluster).direct(), topic).stream().map(Stored::value).toList();
+    }
+
+    private KafkaProducer<String, String> transactor(String transactionalId) {
+        KafkaProducer<String, String> producer = producer(sandbox.clients(), Map.of("transactional.id", transactionalId));
+        producer.initTransactions();
+        return producer;
+    }
+
+    private KafkaProducer<String, String> producer(String bootstrapServers, Map<String, Object> more) {
+        Map<String, Object> settings = new HashMap<>(sandbox.clientSettings(bootstrapServers));
+        settings.putAll(more);
+        producers.add(new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer()));
+        return producers.get(producers.size() - 1);
+    }
+
+    private static void commit(KafkaProducer<String, String> producer, String value) {
+        producer.beginTransaction();
+        send(producer, TRANSFERS, value);
+        producer.commitTransaction();
+    }
+
+    private static void send(KafkaProducer<String, String> producer, String topic, String value) {
+        try {
+            producer.send(new ProducerRecord<>(topic, value)).get();
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.twinlog.system.clients;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.common.utils.Utils;
+
+import java.util.concurrent.atomic.AtomicReference;
+import io.twinlog.client.Dialer;
+import java.time.Duration;
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.Futures;
+import java.util.HashMap;
+import io.twinlog.client.KafkaConnection;
+import java.util.List;
+import java.util.Map;
+import java.nio.charset.StandardCharsets;
+
+import io.twinlog.lab.sandbox.Await;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+
+/** Sends single requests to one cluster, for what a client library does only when its timing is just so. */
+final class Wire implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final short PRODUCE_BY_NAME = 11;
+
+    private final Admin admin;
+    private final Map<Endpoint, KafkaConnection> connections = new HashMap<>();
+
+    Wire(String directListeners) {
+        admin = Admin.create(Map.of("bootstrap.servers", directListeners));
+    }
+
+    /** One attempt at partition 0, with a record that holds its sequence number. */
+    PartitionProduceResponse produce(String topic, long producerId, int sequence, int acks) {
+        MemoryRecords records = MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                producerId,
+                (short) 0,
+                sequence,
+                new SimpleRecord(Integer.toString(sequence).getBytes(StandardCharsets.UTF_8)));
+        ProduceRequestData data = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(20_000);
+        data.topicData()
+                .add(new TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+        ProduceResponse response = (ProduceResponse) send(leader(topic, 0), new ProduceRequest(data, PRODUCE_BY_NAME));
+        return response.data().responses().iterator().next().partitionResponses().get(0);
+    }
+
+    /** Retries as a producer does, on a new connection each time. */
+    PartitionProduceResponse produceUntilAnswered(String topic, long producerId, int sequence) {
+        AtomicReference<PartitionProduceResponse> answer = new AtomicReference<>();
+        Await.until(
+                TIMEOUT,
+                () -> {
+                    disconnect();
+                    answer.set(produce(topic, producerId, sequence, -1));
+                    return !isRetriable(answer.get().errorCode());
+                },
+                () -> "still " + answer);
+        return answer.get();
+    }
+
+    /** A commit, as its producer repeats it when the reply is lost. */
+    Errors commit(TransactionDescription open, String transactionalId, int version) {
+        EndTxnRequest request = new EndTxnRequest.Builder(
+                        new EndTxnRequestData()
+                                .setTransactionalId(transactionalId)
+                                .setProducerId(open.producerId())
+                                .setProducerEpoch((short) open.producerEpoch())
+                                .setCommitted(true),
+                        true)
+                .build((short) version);
+        AtomicReference<Errors> answer = new AtomicReference<>();
+        Await.until(
+                TIMEOUT,
+                () -> {
+                    answer.set(((EndTxnResponse) send(coordinator(transactionalId), request)).error());
+                    return !isRetriable(answer.get().code());
+                },
+                () -> "still " + answer);
+        return answer.get();
+    }
+
+    TransactionDescription describe(String transactionalId) {
+        return get(admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+    }
+
+    Node leader(String topic, int partition) {
+        return get(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+                .partitions()
+                .get(partition)
+                .leader();
+    }
+
+    Node coordinator(String transactionalId) {
+        String topic = Topic.TRANSACTION_STATE_TOPIC_NAME;
+        int count = get(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).partitions().size();
+        return leader(topic, Utils.abs(transactionalId.hashCode()) % count);
+    }
+
+    static <T> T get(KafkaFuture<T> future) {
+        return Futures.await(future.toCompletionStage().toCompletableFuture());
+    }
+
+    private static boolean isRetriable(short error) {
+        return Errors.forCode(error).exception() instanceof RetriableException;
+    }
+
+    private AbstractResponse send(Node node, AbstractRequest request) {
+        return connections
+                .computeIfAbsent(Endpoint.of(node), to -> KafkaConnection.open(to, Dialer.of(Map::of), TIMEOUT))
+                .exchange(request, TIMEOUT);
+    }
+
+    void disconnect() {
+        connections.values().forEach(KafkaConnection::close);
+        connections.clear();
+    }
+
+    @Override
+    public void close() {
+        disconnect();
+        admin.close(Duration.ZERO);
+    }
+}
