@@ -1,4 +1,6 @@
 package io.twinlog.agent.fence;
+import org.apache.kafka.common.requests.ListGroupsResponse;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Internal;
@@ -22,6 +24,7 @@ final class Scope {
     Scope(Broker broker, Listeners listeners) {
         this.listeners = listeners;
         broker.requests().after(ApiKeys.METADATA, Scope::markInternal);
+        broker.requests().after(ApiKeys.LIST_GROUPS, this::listOwnGroups);
     }
 
     boolean allows(RequestContext client, AclOperation operation, ResourceType type, String name) {
@@ -39,6 +42,17 @@ final class Scope {
                 || (operation != AclOperation.READ
                         && operation != AclOperation.WRITE
                         && operation != AclOperation.DELETE);
+    }
+
+    /** Kafka lists every group, unfiltered, to whoever may describe the cluster. */
+    private AbstractResponse listOwnGroups(Request request, AbstractResponse response) {
+        Link link = listeners.followed(request);
+        ListGroupsResponseData data = ((ListGroupsResponse) response).data();
+        data.setGroups(data.groups().stream()
+                .filter(group -> !Internal.isTwinlogs(group.groupId())
+                        && (link == null || link.spec().coversGroup(group.groupId())))
+                .toList());
+        return response;
     }
 
     /** Keeps Twinlog's topics out of subscriptions by pattern. */

@@ -121,7 +121,8 @@ public final class Handover implements Component {
             }
             ShadowedIds.Logged logged = theirs.ids().get(name);
             if (logged == null) {
-                return ours == null ? null : ours.with(ours.id().carried(true, true));
+                // The other cluster never heard of it, so it may have been born in records that a failover lost.
+                return ours == null ? null : ours.with(ours.id().unconfirmed());
             }
             Entry last = ours == null || logged.entry().id().supersedesKept() ? logged.entry() : ours;
             boolean survived = !lossy || coverage.covers(link, partition, logged.offset(), logged.leaderEpoch());

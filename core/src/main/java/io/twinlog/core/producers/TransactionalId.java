@@ -1,5 +1,6 @@
 package io.twinlog.core.producers;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,12 @@ public record TransactionalId(
                 (short) (ended && epochPerTransaction ? producerEpoch - 1 : producerEpoch),
                 state == State.COMMITTED && (survived || mark != null),
                 !exact && producerEpoch >= NEARLY_USED_UP));
+    }
+
+    /** This entry of this cluster's own, whose last commit may have been cut off. */
+    public TransactionalId unconfirmed() {
+        Interruption known = Objects.requireNonNull(carried(false, false).interruption());
+        return closed(new Interruption(known.liveFrom(), false, known.anyProducer()));
     }
 
     /** This entry, set aside by a cluster that has stopped writing the link. */

@@ -54,6 +54,12 @@ class TransactionalIdTest {
     }
 
     @Test
+    void aCommitThatOnlyTheOldWriterKnowsOfDoesNotSucceedAfterAFailback() {
+        assertThat(entry(5, State.COMMITTED, true).retired(1).unconfirmed().standing(ID, (short) 4))
+                .isEqualTo(Standing.MUST_ABORT);
+    }
+
+    @Test
     void aCommitThatChangedTheProducerIdSucceedsAgain() {
         TransactionalId carried = entry(0, State.COMMITTED, true).carried(false, true);
 
