@@ -1,14 +1,14 @@
 package io.twinlog.agent.fence;
-import org.apache.kafka.common.requests.ListGroupsResponse;
-import org.apache.kafka.common.message.ListGroupsResponseData;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ListGroupsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;

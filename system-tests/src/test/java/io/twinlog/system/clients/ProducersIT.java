@@ -1,32 +1,4 @@
 package io.twinlog.system.clients;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.errors.GroupAuthorizationException;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.ProducerFencedException;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.TransactionDescription;
-
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.HashMap;
-import io.twinlog.core.link.Internal;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
@@ -34,15 +6,42 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.link.Internal;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -102,9 +101,9 @@ class ProducersIT {
                 .hasRootCauseInstanceOf(PolicyViolationException.class)
                 .hasMessageContaining("not the writer of link main");
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.west().direct()))) {
-            assertThatThrownBy(() -> get(admin.deleteRecords(
-                                    Map.of(new TopicPartition(PROBES, 0), RecordsToDelete.beforeOffset(-1)))
-                            .all()))
+            assertThatThrownBy(() -> get(
+                            admin.deleteRecords(Map.of(new TopicPartition(PROBES, 0), RecordsToDelete.beforeOffset(-1)))
+                                    .all()))
                     .isInstanceOf(PolicyViolationException.class);
         }
         Await.until(LIMIT, () -> values(WEST, PROBES).equals(List.of("first")), () -> "west does not serve the record");
@@ -116,7 +115,9 @@ class ProducersIT {
         String direct = sandbox.west().direct();
         String own;
         try (Admin admin = Admin.create(sandbox.clientSettings(direct))) {
-            own = get(admin.listTopics(new ListTopicsOptions().listInternal(true)).names()).stream()
+            own = get(admin.listTopics(new ListTopicsOptions().listInternal(true))
+                            .names())
+                    .stream()
                     .filter(Internal::isTwinlogs)
                     .findFirst()
                     .orElseThrow();
@@ -136,7 +137,8 @@ class ProducersIT {
                     .hasRootCauseInstanceOf(TopicAuthorizationException.class);
             try (Admin admin = Admin.create(sandbox.clientSettings(listeners))) {
                 assertThat(get(admin.listTopics().names())).containsExactlyInAnyOrder(TRANSFERS, SEQUENCES, PROBES);
-                assertThatThrownBy(() -> get(admin.listConsumerGroupOffsets("local").all()))
+                assertThatThrownBy(() ->
+                                get(admin.listConsumerGroupOffsets("local").all()))
                         .isInstanceOf(GroupAuthorizationException.class);
             }
         }
@@ -146,15 +148,20 @@ class ProducersIT {
     @Order(4)
     void clientsThatKnowOnlyTheStandbyReachTheWriter() {
         // Under this name the admin client is not recognised, and is told of the standby's brokers too.
-        try (Admin admin = Admin.create(Map.of("bootstrap.servers", sandbox.west().clients(), "client.id", "tool"))) {
-            get(admin.createTopics(List.of(new NewTopic("linked-new", 1, (short) 3))).all());
+        try (Admin admin =
+                Admin.create(Map.of("bootstrap.servers", sandbox.west().clients(), "client.id", "tool"))) {
+            get(admin.createTopics(List.of(new NewTopic("linked-new", 1, (short) 3)))
+                    .all());
             send(producer(sandbox.west().clients(), Map.of()), "linked-new", "sent");
             get(admin.alterConsumerGroupOffsets(
                             "linked-group", Map.of(new TopicPartition(PROBES, 0), new OffsetAndMetadata(1)))
                     .all());
 
-            assertThat(get(admin.describeCluster().clusterId())).isEqualTo(sandbox.east().clusterId());
-            assertThat(get(admin.listGroups().all())).extracting(GroupListing::groupId).containsExactly("linked-group");
+            assertThat(get(admin.describeCluster().clusterId()))
+                    .isEqualTo(sandbox.east().clusterId());
+            assertThat(get(admin.listGroups().all()))
+                    .extracting(GroupListing::groupId)
+                    .containsExactly("linked-group");
         }
         assertThat(values(EAST, "linked-new")).containsExactly("sent");
     }
@@ -184,7 +191,8 @@ class ProducersIT {
     @Order(6)
     void anIsolatedWriterRefusesWritesBeforeTheOtherTakesAny() {
         for (long producerId : List.of(GAPPED, GAPPED_LATER)) {
-            assertThat(west.produceUntilAnswered(SEQUENCES, producerId, 0).errorCode()).isZero();
+            assertThat(west.produceUntilAnswered(SEQUENCES, producerId, 0).errorCode())
+                    .isZero();
         }
         commitByHand("survived-5", 5);
         commitByHand("survived-4", 4);
@@ -194,7 +202,8 @@ class ProducersIT {
         sandbox.awaitPromotable(EAST);
         sandbox.cut(WEST, EAST);
         for (long producerId : List.of(GAPPED, GAPPED_LATER)) {
-            assertThat(west.produceUntilAnswered(SEQUENCES, producerId, 1).errorCode()).isZero();
+            assertThat(west.produceUntilAnswered(SEQUENCES, producerId, 1).errorCode())
+                    .isZero();
         }
         commitByHand("lost", 5);
         bornLate = transactor("born-late");
@@ -234,7 +243,9 @@ class ProducersIT {
         assertThat(east.commit(committing.get("lost"), "lost", 5)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
         bornLate.beginTransaction();
         assertAbortsAndGoesOn(bornLate, "born late");
-        assertThat(transfers(EAST, "born late")).contains("survived-5", "survived-4").noneMatch(one -> one.startsWith("lost"));
+        assertThat(transfers(EAST, "born late"))
+                .contains("survived-5", "survived-4")
+                .noneMatch(one -> one.startsWith("lost"));
     }
 
     @Test
@@ -251,7 +262,8 @@ class ProducersIT {
         assertAbortsAndGoesOn(sleeper, "sleeper after");
         assertThat(west.commit(committing.get("survived-5"), "survived-5", 5)).isEqualTo(Errors.NONE);
         assertThat(west.commit(committing.get("lost"), "lost", 5)).isNotEqualTo(Errors.NONE);
-        assertThat(west.produceUntilAnswered(SEQUENCES, GAPPED_LATER, 2).baseOffset()).isEqualTo(3);
+        assertThat(west.produceUntilAnswered(SEQUENCES, GAPPED_LATER, 2).baseOffset())
+                .isEqualTo(3);
         assertThat(transfers(WEST, "sleeper after")).doesNotContain("zombie", "lost", "second half");
     }
 
@@ -268,7 +280,8 @@ class ProducersIT {
         producer.beginTransaction();
         send(producer, TRANSFERS, transactionalId);
         committing.put(transactionalId, west.describe(transactionalId));
-        assertThat(west.commit(committing.get(transactionalId), transactionalId, version)).isEqualTo(Errors.NONE);
+        assertThat(west.commit(committing.get(transactionalId), transactionalId, version))
+                .isEqualTo(Errors.NONE);
     }
 
     private List<String> transfers(String cluster, String last) {
@@ -277,11 +290,14 @@ class ProducersIT {
     }
 
     private List<String> values(String cluster, String topic) {
-        return Stored.readAll(sandbox.cluster(cluster).direct(), topic).stream().map(Stored::value).toList();
+        return Stored.readAll(sandbox.cluster(cluster).direct(), topic).stream()
+                .map(Stored::value)
+                .toList();
     }
 
     private KafkaProducer<String, String> transactor(String transactionalId) {
-        KafkaProducer<String, String> producer = producer(sandbox.clients(), Map.of("transactional.id", transactionalId));
+        KafkaProducer<String, String> producer =
+                producer(sandbox.clients(), Map.of("transactional.id", transactionalId));
         producer.initTransactions();
         return producer;
     }

@@ -1,39 +1,38 @@
 package io.twinlog.system.clients;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.requests.EndTxnResponse;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.requests.ProduceResponse;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.clients.admin.TransactionDescription;
-import org.apache.kafka.common.utils.Utils;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.twinlog.client.Dialer;
-import java.time.Duration;
 import io.twinlog.client.Endpoint;
-import io.twinlog.core.Futures;
-import java.util.HashMap;
 import io.twinlog.client.KafkaConnection;
+import io.twinlog.core.Futures;
+import io.twinlog.lab.sandbox.Await;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.charset.StandardCharsets;
-
-import io.twinlog.lab.sandbox.Await;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.utils.Utils;
 
 /** Sends single requests to one cluster, for what a client library does only when its timing is just so. */
 final class Wire implements AutoCloseable {
@@ -61,7 +60,12 @@ final class Wire implements AutoCloseable {
                         .setName(topic)
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
         ProduceResponse response = (ProduceResponse) send(leader(topic, 0), new ProduceRequest(data, PRODUCE_BY_NAME));
-        return response.data().responses().iterator().next().partitionResponses().get(0);
+        return response.data()
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .get(0);
     }
 
     /** Retries as a producer does, on a new connection each time. */
@@ -112,7 +116,9 @@ final class Wire implements AutoCloseable {
 
     Node coordinator(String transactionalId) {
         String topic = Topic.TRANSACTION_STATE_TOPIC_NAME;
-        int count = get(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).partitions().size();
+        int count = get(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+                .partitions()
+                .size();
         return leader(topic, Utils.abs(transactionalId.hashCode()) % count);
     }
 
