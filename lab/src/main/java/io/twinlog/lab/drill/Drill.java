@@ -117,7 +117,8 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 .heap(profile.heap())
                 .rttMs(profile.rttMs())
                 .internalPartitions(profile.internalPartitions());
-        profile.kafkaSettings().forEach(options::setting);
+        profile.jvmOptions().forEach(options::jvmOption);
+profile.kafkaSettings().forEach(options::setting);
         profile.agentSettings().forEach(options::agentSetting);
         return basePort == 0 ? options : options.basePort(basePort);
     }

@@ -35,7 +35,7 @@ public record Profile(
         int awayS,
         List<Step> steps,
         boolean faultsInFlips,
-        Map<String, String> kafkaSettings,
+        List<String> jvmOptions, Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
 
     public Profile {

@@ -135,7 +135,8 @@ public final class Profiles {
                         .toList(),
                 choose("faults_in_flips value", word("faults_in_flips"), List.of("true", "false"))
                         .equals("true"),
-                prefixed(KAFKA),
+                Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+")).filter(option -> !option.isEmpty()).toList(),
+prefixed(KAFKA),
                 prefixed(AGENT));
     }
 

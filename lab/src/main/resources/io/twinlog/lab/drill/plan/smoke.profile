@@ -22,3 +22,4 @@ settle_s = 2
 away_s = 0
 steps = switchover, switchover, failover, rejoin, switchover
 faults_in_flips = false
+jvm_options =
