@@ -118,7 +118,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 .rttMs(profile.rttMs())
                 .internalPartitions(profile.internalPartitions());
         profile.jvmOptions().forEach(options::jvmOption);
-profile.kafkaSettings().forEach(options::setting);
+        profile.kafkaSettings().forEach(options::setting);
         profile.agentSettings().forEach(options::agentSetting);
         return basePort == 0 ? options : options.basePort(basePort);
     }

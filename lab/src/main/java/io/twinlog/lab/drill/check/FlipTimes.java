@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 
 /** Times each flip from the clients' records, and requires that every client got across. */
 final class FlipTimes implements Check {
+    private static final long PROBE_PERIOD_US = Clock.SECOND_US / 2;
     private static final long MINUTE_US = 60 * Clock.SECOND_US;
 
     private static final class Tally {
@@ -66,7 +67,8 @@ final class FlipTimes implements Check {
                 continue;
             }
             if (sent.doneUs() > flip.startUs()) {
-                tally.gapUs.accumulate(sent.doneUs() - previousUs);
+                // An idle partition's last write may be long before the probes began.
+                tally.gapUs.accumulate(sent.doneUs() - Math.max(previousUs, flip.startUs() - PROBE_PERIOD_US));
                 if ((kept || sent.sentUs() > flip.endUs()) && Excuses.pastCut(flip, partition.number, sent.offset())) {
                     tally.firstWriteUs.put(partition.number, sent.doneUs());
                 }

@@ -62,9 +62,17 @@ public final class Load implements AutoCloseable {
     }
 
     /** Waits until every partition, group and transactional producer has worked since now. */
-    public boolean awaitAllAtWork(Duration limit) {
+    public void awaitAllAtWork(Duration limit) {
         long sinceUs = Clock.nowUs();
-        return Await.within(limit, () -> progress.allSince(sinceUs));
+        Await.until(limit, () -> progress.idleSince(sinceUs).isEmpty(), () -> {
+            List<String> idle = progress.idleSince(sinceUs);
+            return "%d partitions and clients got nothing done in the %d s after %s, such as %s."
+                    .formatted(
+                            idle.size(),
+                            limit.toSeconds(),
+                            Clock.format(sinceUs),
+                            idle.stream().limit(10).toList());
+        });
     }
 
     /** Stops the writers, lets every reader reach the end, and then reads both clusters afresh. */

@@ -34,8 +34,11 @@ final class Progress implements Consumer<Event> {
         }
     }
 
-    /** Whether everyone who was ever at work has been since this time. */
-    boolean allSince(long sinceUs) {
-        return lastUs.values().stream().allMatch(us -> us > sinceUs);
+    /** Those who were once at work, but not since this time. */
+    List<String> idleSince(long sinceUs) {
+        return lastUs.entrySet().stream()
+                .filter(entry -> entry.getValue() <= sinceUs)
+                .map(entry -> entry.getKey().toString())
+                .toList();
     }
 }

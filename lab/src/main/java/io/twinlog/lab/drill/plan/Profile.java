@@ -35,7 +35,8 @@ public record Profile(
         int awayS,
         List<Step> steps,
         boolean faultsInFlips,
-        List<String> jvmOptions, Map<String, String> kafkaSettings,
+        List<String> jvmOptions,
+        Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
 
     public Profile {

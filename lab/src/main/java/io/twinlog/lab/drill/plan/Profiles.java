@@ -135,8 +135,10 @@ public final class Profiles {
                         .toList(),
                 choose("faults_in_flips value", word("faults_in_flips"), List.of("true", "false"))
                         .equals("true"),
-                Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+")).filter(option -> !option.isEmpty()).toList(),
-prefixed(KAFKA),
+                Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
+                        .filter(option -> !option.isEmpty())
+                        .toList(),
+                prefixed(KAFKA),
                 prefixed(AGENT));
     }
 

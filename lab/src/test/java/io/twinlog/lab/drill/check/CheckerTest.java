@@ -40,6 +40,7 @@ class CheckerTest {
         assertThat(verdict.violations()).isEmpty();
         assertThat(verdict.figures()).containsEntry("failover_s", 6.51).containsEntry("rejoin_s", 5.0);
         assertThat(verdict.flips().get(0).recordsLost()).isEqualTo(6);
+        assertThat(verdict.flips().get(0).writeGapS()).isEqualTo(6.51);
     }
 
     @Test
