@@ -8,6 +8,7 @@ import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
