@@ -90,12 +90,14 @@ final class Watch {
         }
     }
 
-    /** A failure only lets the view go stale: status reports an unreachable peer. */
+    /** After a failure clients wait here, rather than go back and forth to a writer that may be dead. */
     private void answered(DescribeForClients.@Nullable Answer answer, @Nullable Throwable failure) {
         asking = false;
         if (answer != null) {
             PeerLayout layout = answer.layout() == null ? peer() : PeerLayout.of(answer.digest(), answer.layout());
             heard = new Heard(layout, answer.writes(), System.nanoTime());
+        } else {
+            heard = new Heard(peer(), -1, heard.nanos());
         }
     }
 }

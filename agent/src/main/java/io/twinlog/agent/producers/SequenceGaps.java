@@ -88,11 +88,8 @@ public final class SequenceGaps implements Component {
         }
         UnifiedLog log = broker.server().replicaManager().localLogOrException(partition);
         int lastLeaderEpoch = log.leaderEpochCache().epochForOffset(lastOffset).orElse(-1);
-        if (EpochBands.bandOf(lastLeaderEpoch) >= link.generation()) {
-            return false;
-        }
         Lane lane = new Lane(client.connectionId, partition);
-        if (JAVA_CLIENT.equals(client.clientInformation.softwareName())) {
+        if (isJava(client) || EpochBands.bandOf(lastLeaderEpoch) >= link.generation()) {
             troubles.put(lane, Trouble.OUT_OF_ORDER);
         } else if (troubles.get(lane) == null) {
             return true;
@@ -102,10 +99,14 @@ public final class SequenceGaps implements Component {
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
     }
 
+    private static boolean isJava(RequestContext client) {
+        return JAVA_CLIENT.equals(client.clientInformation.softwareName());
+    }
+
     private boolean taken(Request request) {
         RequestContext client = request.context();
         sender.set(client);
-        if (JAVA_CLIENT.equals(client.clientInformation.softwareName()) || toClose.get(client.connectionId) == null) {
+        if (isJava(client) || toClose.get(client.connectionId) == null) {
             return false;
         }
         toClose.remove(client.connectionId);
