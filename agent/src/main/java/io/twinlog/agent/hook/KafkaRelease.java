@@ -90,8 +90,9 @@ final class KafkaRelease implements ClassFileLocator {
         return renames.getOrDefault(newest, newest);
     }
 
+    /** A class that must sit in one of Kafka's packages has a name that starts with Twinlog. */
     static boolean isOurs(String name) {
-        return name.startsWith("io/twinlog/") && !name.startsWith("io/twinlog/shaded/");
+        return name.contains("/Twinlog") || (name.startsWith("io/twinlog/") && !name.startsWith("io/twinlog/shaded/"));
     }
 
     /** One of the agent's classes as it must be for this release; null if it needs no change. */

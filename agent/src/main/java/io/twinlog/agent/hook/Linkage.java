@@ -104,7 +104,7 @@ final class Linkage {
     }
 
     private void require(String owner, @Nullable String member) {
-        if (owner.startsWith("kafka/") || owner.startsWith("org/apache/kafka/")) {
+        if ((owner.startsWith("kafka/") || owner.startsWith("org/apache/kafka/")) && !KafkaRelease.isOurs(owner)) {
             Optional<Set<String>> known = membersOf(owner);
             if (known.isEmpty()) {
                 missing.add(owner);
