@@ -21,9 +21,19 @@ final class CheckCommand extends ClusterCommand {
         json.put("ready", ready).remove("lags");
         output.result(
                 json,
-                () -> (ready ? "READY for a failover.\n" : "NOT READY for a failover.\n")
+                () -> verdict(ready, status)
                         + StatusText.summary(status)
                         + StatusText.section(StatusText.problems(status.problems(), Integer.MAX_VALUE, "")));
         failIf(!ready);
+    }
+
+    /** With the writer dead every sync fails, and that must not read as "do not fail over". */
+    private static String verdict(boolean ready, LinkStatus status) {
+        if (ready) {
+            return "READY for a failover.\n";
+        }
+        return status.promotable()
+                ? "AT RISK: the standby is promotable, but see the problems below.\n"
+                : "NOT READY for a failover.\n";
     }
 }

@@ -11,6 +11,7 @@ public abstract class ClusterCommand extends BaseCommand {
 
     @Override
     protected final void run() throws InterruptedException {
+        Warmup.await();
         try (Remote cluster = options.connect()) {
             run(cluster);
         }

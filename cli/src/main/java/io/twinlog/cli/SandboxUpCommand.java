@@ -66,7 +66,12 @@ final class SandboxUpCommand extends BaseCommand {
     @Option(names = "--combined", description = "Run the controllers inside the first brokers.")
     boolean combined;
 
-    @Option(names = "--light", description = "Start with half the CPU, at some cost in throughput.")
+    @Option(
+            names = "--light",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Start on half the CPU, at some cost in throughput (on). Turn it off to measure.")
     boolean light;
 
     @Override

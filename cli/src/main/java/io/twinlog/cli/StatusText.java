@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents a status on one screen, however many partitions the link has. */
 final class StatusText {
-    private static final int PARTITIONS = 5;
-    private static final int PROBLEMS = 3;
+    private static final int SCREEN_LINES = 23;
+    private static final int TABLE_FRAME_LINES = 3;
+    private static final int PROBLEMS = 2;
     private static final int SYNCS_A_LINE = 4;
 
     private StatusText() {}
@@ -24,21 +25,25 @@ final class StatusText {
         List<PartitionLag> behind = status.lags().stream()
                 .filter(lag -> !Objects.equals(lag.lagRecords(), 0L))
                 .toList();
-        return String.join(
-                "",
-                summary(status),
-                section(problems(status.problems(), PROBLEMS, "'twinlog check' lists all")),
-                section(Text.table(
+        // A failing sync is shown once, with the syncs.
+        List<Problem> problems = status.problems().stream()
+                .filter(problem -> !problem.code().equals("sync-failing"))
+                .toList();
+        String head = summary(status)
+                + section(problems(problems, PROBLEMS, "'twinlog check' lists all"))
+                + section(syncs(status.syncs()));
+        int rows = SCREEN_LINES - (int) head.lines().count() - TABLE_FRAME_LINES;
+        return head
+                + section(Text.table(
                         behind,
-                        PARTITIONS,
+                        Math.max(1, rows),
                         lag -> List.of(
                                 lag.topic() + "-" + lag.partition(),
                                 Text.number(lag.lagRecords()),
                                 Text.time(lag.lagMs())),
                         "PARTITION BEHIND",
                         "RECORDS",
-                        "TIME")),
-                section(syncs(status.syncs())));
+                        "TIME"));
     }
 
     static String summary(LinkStatus status) {
@@ -61,7 +66,7 @@ final class StatusText {
                         Text.number(status.lagRecords()),
                         Text.count(status.partitions(), "partition"),
                         Text.count(status.topics(), "topic")));
-        text.append("  Recovery point age: %s.  Records at risk in a failover: %s.\n"
+        text.append("  Recovery point age: %s.  Copied records that a failover would cut: %s.\n"
                 .formatted(
                         Text.time(status.figures().get("recovery_point_age_ms")),
                         Text.number(status.figures().get("records_at_risk"))));
@@ -99,8 +104,7 @@ final class StatusText {
         }
         syncs.stream()
                 .filter(sync -> sync.lastError() != null)
-                .forEach(sync ->
-                        text.append("  Last error of %s: %s\n".formatted(sync.kind(), oneLine(sync.lastError()))));
+                .forEach(sync -> text.append("  FAILING %s: %s\n".formatted(sync.kind(), oneLine(sync.lastError()))));
         return text.toString();
     }
 

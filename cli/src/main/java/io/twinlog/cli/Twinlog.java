@@ -28,8 +28,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
         footerHeading = "%nExamples:%n",
         description =
                 "Keeps a standby Kafka cluster in step with the writer, offset for offset, and flips between them.",
-        footer = {"  twinlog demo", "  twinlog status --bootstrap-server west-1:9092"},
-        subcommands = {
+        footer = {"  twinlog demo", "  twinlog status --bootstrap-server west-1:9092"})
+public final class Twinlog {
+    static final int DONE = 0;
+    static final int FAILED = 1;
+    static final int WRONG_USAGE = 2;
+
+    private static final List<Class<?>> COMMANDS = List.of(
             LinkCommands.class,
             StatusCommand.class,
             CheckCommand.class,
@@ -46,22 +51,30 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CheckKafkaCommand.class,
             DemoCommand.class,
             DrillCommand.class,
-            CompletionCommand.class,
-        })
-public final class Twinlog {
-    static final int DONE = 0;
-    static final int FAILED = 1;
-    static final int WRONG_USAGE = 2;
+            CompletionCommand.class);
 
     private Twinlog() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        // Reading the flags of every command would take longer than a switchover does.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        if (named.stream().anyMatch(ClusterCommand.class::isAssignableFrom)) {
+            Warmup.start();
+        }
+        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(arguments));
     }
 
     public static CommandLine commandLine() {
-        return new CommandLine(new Twinlog())
-                .setExpandAtFiles(false)
+        return commandLine(COMMANDS);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
+        CommandLine root = new CommandLine(new Twinlog());
+        commands.forEach(root::addSubcommand);
+        return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Units::duration)
                 .registerConverter(Endpoint.class, Addresses::endpoint)

@@ -26,7 +26,7 @@ class StatusTextTest {
         String text = StatusText.of(status(1L, lags, problems));
 
         assertThat(text.lines()).hasSizeLessThanOrEqualTo(24);
-        assertThat(text).containsSubsequence("PROBLEM Problem 49.", "warning Problem 0.", "orders-0 ", "11,995 more");
+        assertThat(text).containsSubsequence("PROBLEM Problem 49.", "warning Problem 0.", "orders-0 ", " more (--json");
     }
 
     @Test
@@ -45,7 +45,7 @@ class StatusTextTest {
 
     private static LinkStatus status(Long lag, List<PartitionLag> lags, List<Problem> problems) {
         List<SyncHealth> syncs = Stream.of("mirror", "groups", "topics", "access", "witness", "peer", "point")
-                .map(kind -> new SyncHealth(kind, 20L, null))
+                .map(kind -> new SyncHealth(kind, 20L, kind.length() > 5 ? "It failed." : null))
                 .toList();
         return new LinkStatus(
                 "main",

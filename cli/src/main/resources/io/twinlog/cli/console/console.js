@@ -44,7 +44,7 @@ function regionCard(region, nowMs) {
   facts.push(["Partitions", `${number(status.partitions)} in ${number(status.topics)} topics`]);
   if (status.role === "writer") return card(region.address, "good", "Writer", facts);
   if (status.role === "fenced") return card(region.address, "bad", "Fenced", facts);
-  facts.push(["Lag in records", number(status.lag_records)], ["Records at risk", number(status.figures.records_at_risk)]);
+  facts.push(["Lag in records", number(status.lag_records)], ["Would be cut", number(status.figures.records_at_risk)]);
   return status.promotable
     ? card(region.address, "good", "Standby, promotable", facts)
     : card(region.address, "warn", "Standby, not promotable", facts);
@@ -145,7 +145,7 @@ function drawMap(worstFirst) {
 function drawEvents(events) {
   const tones = { switchover: "good", rejoin: "good", failover: "bad", truncation: "warn", gap: "warn" };
   const items = events.map((event) => {
-    const by = event.ordered_by ? `, ordered by ${event.ordered_by}` : "";
+    const by = event.ordered_by && !event.summary.includes(event.ordered_by) ? `, ordered by ${event.ordered_by}` : "";
     const detail = `${new Date(event.time_ms).toLocaleString()} at ${event.cluster}, generation ${event.generation}${by}`;
     return element("li", tones[event.kind] ?? "unknown", element("b", "", event.kind), " ", event.summary, element("p", "quiet", detail));
   });
@@ -179,7 +179,10 @@ async function refresh() {
   }
   document.body.classList.toggle("disconnected", !picture);
   setTimeout(refresh, REFRESH_MS);
-  if (picture) draw(picture);
+  if (picture) {
+    draw(picture);
+    window.onresize = () => draw(picture);
+  }
 }
 
 refresh();

@@ -1,0 +1,52 @@
+package io.twinlog.cli;
+
+import io.twinlog.client.Dialer;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.Operator.Progress;
+import io.twinlog.core.call.Operator.StartFlip;
+import io.twinlog.core.call.Reply;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.store.Packet;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The command's start is part of every flip's time, and most of it is loading three libraries. This loads Kafka's and
+ * Jackson's classes while the main thread reads the arguments.
+ */
+final class Warmup {
+    private static volatile CompletableFuture<?> done = CompletableFuture.completedFuture(Done.DONE);
+
+    private Warmup() {}
+
+    static void start() {
+        // It complains if two threads initialize it at once.
+        LoggerFactory.getILoggerFactory();
+        Executor ownThread = work -> new Thread(work, "warmup").start();
+        done = CompletableFuture.allOf(
+                CompletableFuture.runAsync(Warmup::loadKafka, ownThread),
+                CompletableFuture.runAsync(Warmup::loadJackson, ownThread));
+    }
+
+    /** Comes before any other use of those libraries, since classes that initialize each other could deadlock. */
+    static void await() {
+        done.join();
+    }
+
+    private static void loadKafka() {
+        Dialer.of(Map::of).channelBuilder().close();
+        new ApiVersionsRequest.Builder().build().data();
+    }
+
+    private static void loadJackson() {
+        StartFlip call = new StartFlip("", FlipReport.Kind.FAILOVER, true, 0, false);
+        Packet.write(Envelope.of(call, Duration.ZERO, null));
+        Reply reply = Packet.read(Packet.write(Reply.of(new Progress("", 0, "", null))), Reply.class);
+        reply.open(call);
+    }
+}
