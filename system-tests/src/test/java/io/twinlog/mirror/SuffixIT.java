@@ -34,6 +34,8 @@ class SuffixIT {
     private static TopicPartition idle;
     private static TopicPartition open;
     private static TopicPartition expired;
+    private static TopicPartition offline;
+    private static int offlineBroker;
 
     @BeforeAll
     static void leaveSuffixesOnEast(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
@@ -45,12 +47,14 @@ class SuffixIT {
         idle = east.create("idle", lenient, 102, 103);
         open = east.create("open", lenient, 102, 103);
         expired = east.create("expired", Map.of(), 101, 102, 103);
-        List<TopicPartition> all = List.of(ledger, idle, open, expired);
+        offline = east.create("offline", lenient, 101);
+        List<TopicPartition> all = List.of(ledger, idle, open, expired, offline);
         all.forEach(partition -> east.write(partition, numbered("kept", 5)));
         var producer = east.producer(Map.of("transactional.id", "open", "transaction.timeout.ms", 600_000));
         producer.initTransactions();
         producer.beginTransaction();
         Site.send(producer, open, "open=1");
+        Site.send(producer, offline, "open=1");
         eventually()
                 .until(() -> all.stream()
                         .allMatch(partition -> west.offset(partition, OffsetSpec.latest())
@@ -60,6 +64,9 @@ class SuffixIT {
         List.of(ledger, idle, expired).forEach(partition -> east.write(partition, numbered("suffix", 5)));
         sandbox.kill(Sandbox.EAST);
         producer.close(Duration.ZERO);
+        offlineBroker = west.describe(offline).leader().id();
+        assertThat(west.describe(offline).replicas()).hasSize(1);
+        sandbox.stop("west/" + offlineBroker);
     }
 
     @AfterAll
@@ -80,12 +87,23 @@ class SuffixIT {
         assertThat(report.path("aborted_transactions")).isEqualTo(foretold.path("aborted_transactions"));
         assertThat(report.path("aborted_transactions").findValuesAsText("first_offset"))
                 .containsExactly("5");
+        assertThat(report.path("pending")).extracting(JsonNode::asText).containsExactly("offline-0");
         west.write(open, List.of("after=1"));
         assertThat(west.read(open)).endsWith("kept4=4", "after=1");
     }
 
     @Test
     @Order(2)
+    void aPartitionThatWasOfflineIsCutAndOpensOnceItIsBack() {
+        sandbox.start("west/" + offlineBroker);
+
+        west.write(offline, List.of("after=1"));
+
+        assertThat(west.read(offline)).endsWith("kept4=4", "after=1");
+    }
+
+    @Test
+    @Order(3)
     void aFollowerThatCrashesBeforeItsEpochFileIsWrittenRebuildsIt() throws IOException {
         west.write(expired, numbered("new", 20));
         int leader = west.describe(expired).leader().id();
@@ -102,7 +120,7 @@ class SuffixIT {
     }
 
     @Test
-    @Order(3)
+    @Order(4)
     void aRejoinQuarantinesEachSuffixEvenIfRetentionHasHiddenIt() {
         west.write(ledger, numbered("new", 8));
         west.admin(admin -> admin.deleteRecords(
@@ -129,7 +147,7 @@ class SuffixIT {
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void aReplicaThatMissedItAllBringsNoSuffixBackWhenElectedUncleanly() {
         east.twinlog("switchover");
         assertThat(east.replica(ledger, 103).records()).contains("suffix0=0");

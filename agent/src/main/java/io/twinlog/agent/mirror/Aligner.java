@@ -150,7 +150,12 @@ final class Aligner {
         }
         // An epoch that this cluster led without writing would be evicted by the next append, which then misplaces its
         // own.
-        copy.leader.shared(copy::mayChange, () -> EpochCheckpoints.dropEmptyEpoch(log));
+        Lineage source = plan.source().log().lineage();
+        long end = log.logEndOffset();
+        int nextEpoch = end < source.end()
+                ? source.position(end + 1).leaderEpoch()
+                : plan.route().sourceEpoch();
+        copy.leader.shared(copy::mayChange, () -> EpochCheckpoints.dropEmptyEpoch(log, nextEpoch));
         Tap tap = new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
         copy.attach(tap);
         tap.feed().add(tap);

@@ -113,14 +113,15 @@ final class Cleaning {
 
     /** On the standby: what no failover can drop. */
     private long kept(Link link, UnifiedLog log) {
-        Coverage coverage = broker.service(Coverage.class);
         Shadow shadow = Logs.shadowNamed(link, log.topicPartition().topic());
         if (shadow == null) {
-            return Math.min(log.lastStableOffset(), coverage.keepBelow(link, log));
+            // The recovery point holds this back too.
+            return log.lastStableOffset();
         }
         // A coordinator rebuilds its state as of the point, so it needs the values that were current there.
         PartitionId id = new PartitionId(shadow.pointId(), log.topicPartition().partition());
         Lineage lineage = Logs.lineage(log);
+        Coverage coverage = broker.service(Coverage.class);
         long low = lineage.start();
         for (long high = log.lastStableOffset(); low < high; ) {
             long middle = (low + high) >>> 1;

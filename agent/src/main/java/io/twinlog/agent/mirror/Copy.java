@@ -147,7 +147,8 @@ final class Copy {
     }
 
     boolean isBehind() {
-        return leader.log().logEndOffset() < sourceEnd;
+        var log = leader.partition().log();
+        return log.isDefined() && log.get().logEndOffset() < sourceEnd;
     }
 
     /** The log start can follow the source's only as fast as the local followers copy. */

@@ -132,18 +132,13 @@ final class Cutter {
 
     /** A log that lost covered records would tear transactions, unless the writer itself had dropped them. */
     private boolean isShort(Link link, Leader leader, Lineage lineage) {
-        Position end = lineage.position(lineage.end());
-        Coverage coverage = broker.service(Coverage.class);
-        // Where no point applies, every offset counts as covered.
-        boolean belowPoint = coverage.covers(link, leader.id(), end.offset(), end.leaderEpoch())
-                && !coverage.covers(link, leader.id(), Long.MAX_VALUE - 1, end.leaderEpoch());
-        if (!belowPoint || leader.log().config().uncleanLeaderElectionEnable) {
+        if (!leader.endsBelowPoint(link) || leader.log().config().uncleanLeaderElectionEnable) {
             return false;
         }
         return saved(link)
                 .noneMatch(suffix -> isOf(suffix, leader)
-                        && suffix.suffixStart() <= end.offset()
-                        && end.offset() <= suffix.suffixEnd());
+                        && suffix.suffixStart() <= lineage.end()
+                        && lineage.end() <= suffix.suffixEnd());
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {

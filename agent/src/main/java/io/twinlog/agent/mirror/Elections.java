@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.util.List;
@@ -42,7 +43,7 @@ final class Elections {
      *
      * @return whether the epoch must stay out of the log's history
      */
-    boolean beforeEpoch(Link link, UnifiedLog log) {
+    boolean beforeEpoch(UnifiedLog log) {
         electing = null;
         if (notes == null) {
             notes = absences.mine(broker.view());
@@ -56,9 +57,7 @@ final class Elections {
             return true;
         }
         return Logs.isCopy(broker.view(), log.topicPartition().topic())
-                || Logs.cuts(broker.view(), link)
-                        .filter(cuts -> cuts.pending().contains(Logs.id(log)))
-                        .isPresent();
+                || broker.service(Openings.class).awaitsCut(log);
     }
 
     void end(Partition partition) {

@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -45,8 +46,13 @@ final class EpochCheckpoints {
         });
     }
 
-    /** Removes an epoch without records from the end of a log's history. */
-    static void dropEmptyEpoch(UnifiedLog log) {
+    /** Removes an epoch without records from the end of a log's history, which goes on with the given one. */
+    static void dropEmptyEpoch(UnifiedLog log, int nextEpoch) {
+        Optional<Integer> latest = log.latestEpoch();
         log.leaderEpochCache().truncateFromEndAsyncFlush(log.logEndOffset());
+        // Recovery would replace it with a later epoch, but not with an earlier one.
+        if (!log.latestEpoch().equals(latest) && nextEpoch < latest.orElseThrow()) {
+            Internals.writeEpochs(log);
+        }
     }
 }

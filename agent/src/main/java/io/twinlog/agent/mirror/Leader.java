@@ -1,8 +1,11 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -63,6 +66,16 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     Suffix range(long start, long end) {
         return new Suffix(partition.topic(), partition.partitionId(), start, end);
+    }
+
+    /** Whether the log lacks records that the usable recovery point covers. */
+    boolean endsBelowPoint(Link link) {
+        Lineage lineage = Logs.lineage(log());
+        int lastEpoch = lineage.position(lineage.end()).leaderEpoch();
+        Coverage coverage = broker.service(Coverage.class);
+        // Where no point applies, every offset counts as covered.
+        return coverage.covers(link, id, lineage.end(), lastEpoch)
+                && !coverage.covers(link, id, Long.MAX_VALUE - 1, lastEpoch);
     }
 
     /** Runs work that appends, if this broker still leads and the condition holds, and returns whether it ran. */

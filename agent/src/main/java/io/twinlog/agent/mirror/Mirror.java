@@ -5,11 +5,11 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.call.Threads;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +21,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import kafka.cluster.Partition;
 import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data path. On a standby, each leader's {@link Copy} is aligned with the writer's log ({@link Aligner}) and then
@@ -41,6 +43,10 @@ public final class Mirror implements Component, Openings {
     private final ExecutorService inspections =
             pool("cut", Math.min(8, Runtime.getRuntime().availableProcessors()));
 
+    private volatile @Nullable Pending pending;
+
+    private record Pending(LinkView view, Set<PartitionId> partitions) {}
+
     public Mirror(Broker broker) {
         Internals.check();
         this.broker = broker;
@@ -52,7 +58,8 @@ public final class Mirror implements Component, Openings {
         new Reconciler(broker, absences, this::copies);
         broker.provide(Openings.class, this);
         broker.health()
-                .register((link, report) -> mirrorOf(link).ifPresent(mirror -> MirrorHealth.report(mirror, report)));
+                .register((link, report) ->
+                        mirrorOf(link).ifPresent(mirror -> MirrorHealth.report(link, mirror, report)));
     }
 
     /** Its queue holds one task of each partition at most. */
@@ -110,10 +117,21 @@ public final class Mirror implements Component, Openings {
 
     @Override
     public boolean isOpen(Link link, Partition partition) {
-        Set<PartitionId> pending =
-                Logs.cuts(broker.view(), link).map(Cuts::pending).orElse(Set.of());
         var log = partition.log();
-        return pending.isEmpty() || (log.isDefined() && !pending.contains(Logs.id(log.get())));
+        return log.isEmpty() || !awaitsCut(log.get());
+    }
+
+    @Override
+    public boolean awaitsCut(UnifiedLog log) {
+        LinkView view = broker.view();
+        Pending known = pending;
+        if (known == null || known.view() != view) {
+            Set<PartitionId> partitions = new HashSet<>();
+            view.links().forEach(link -> Logs.cuts(view, link).ifPresent(cuts -> partitions.addAll(cuts.pending())));
+            known = new Pending(view, partitions);
+            pending = known;
+        }
+        return !known.partitions().isEmpty() && known.partitions().contains(Logs.id(log));
     }
 
     private Optional<LinkMirror> mirrorOf(Link link) {

@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Health;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
@@ -15,13 +16,17 @@ import java.util.TreeMap;
 final class MirrorHealth {
     private MirrorHealth() {}
 
-    static void report(LinkMirror mirror, Health.Report report) {
+    static void report(Link link, LinkMirror mirror, Health.Report report) {
         Map<Copy.Trouble.Kind, List<String>> troubles = new TreeMap<>();
+        List<String> shortened = new ArrayList<>();
         long shadowLag = 0;
         for (Copy copy : mirror.copies()) {
             PartitionLag lag = copy.lag();
             if (copy.shadow == null) {
                 report.lags().add(lag);
+                if (copy.leader.leads() && copy.isBehind() && copy.leader.endsBelowPoint(link)) {
+                    shortened.add(copy.leader.name().toString());
+                }
             } else {
                 shadowLag += Objects.requireNonNullElse(lag.lagRecords(), 0L);
             }
@@ -39,6 +44,14 @@ final class MirrorHealth {
                     .findFirst()
                     .orElse(null);
             report.syncs().add(new SyncHealth("mirror", mirror.clock().health().successAgeMs(), error));
+        }
+        if (!shortened.isEmpty()) {
+            report.problems()
+                    .add(new Problem(
+                            "copying-again",
+                            true,
+                            "A failover could not open " + summary(shortened) + ", which is being copied again.",
+                            "Wait for it to catch up."));
         }
         List<String> faults = troubles.get(Copy.Trouble.Kind.FAULT);
         if (faults != null) {

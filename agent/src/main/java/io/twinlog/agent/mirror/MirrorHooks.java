@@ -45,11 +45,10 @@ public final class MirrorHooks {
 
     /** Returns whether Kafka must not record the epoch. */
     public static boolean assignEpoch(UnifiedLog log, int leaderEpoch, long start) {
-        Link link = linkOf(log.topicPartition());
-        if (link == null) {
+        if (linkOf(log.topicPartition()) == null) {
             return false;
         }
-        return (mirror().elections.isElecting() && mirror().elections.beforeEpoch(link, log))
+        return (mirror().elections.isElecting() && mirror().elections.beforeEpoch(log))
                 || mirror().checkpoints.assignLater(log, leaderEpoch, start);
     }
 

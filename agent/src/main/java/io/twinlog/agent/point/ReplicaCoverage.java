@@ -3,6 +3,7 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -80,7 +81,8 @@ final class ReplicaCoverage implements Coverage {
     /** How far readers of a log may go. Never reads the log, and so may hold them further back for a moment. */
     Kept readable(UnifiedLog log) {
         Link link = broker.view().linkOfTopic(log.topicPartition().topic());
-        if (link == null || link.phase().writerSide()) {
+        if (link == null
+                || (link.phase().writerSide() && !broker.service(Openings.class).awaitsCut(log))) {
             return Kept.ALL;
         }
         Replica replica = replica(log);
