@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 import javax.management.ObjectName;
 import javax.management.remote.JMXConnectorFactory;
 import javax.management.remote.JMXServiceURL;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -36,6 +38,7 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
@@ -184,6 +187,9 @@ class LinkLifeIT {
         eventually(() -> assertThat(west.end("fresh", 0).offset()).isEqualTo(3));
         east.delete("fresh");
         eventually(() -> assertThat(west.problems()).contains("topic-deleted"));
+        eventually(() -> assertThat(
+                        sandbox.twinlog("west", "status").get("lag_records").asText())
+                .isEqualTo("0"));
         Uuid again = east.create("fresh", 1, Map.of());
         east.write("fresh", 0, 5);
         eventually(() -> assertThat(east.problems()).contains("topic-recreated"));
@@ -243,6 +249,25 @@ class LinkLifeIT {
         eventually(() -> assertThat(iterations(west)).containsOnlyKeys("both"));
     }
 
+    @Test
+    @Order(8)
+    void groupSettingsCrossOver() throws Exception {
+        ConfigResource group = new ConfigResource(ConfigResource.Type.GROUP, "billing");
+        var timeout = new ConfigEntry("consumer.session.timeout.ms", "50000");
+        east.admin
+                .incrementalAlterConfigs(Map.of(group, List.of(new AlterConfigOp(timeout, AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
+        eventually(() -> assertThat(west.admin
+                        .describeConfigs(List.of(group))
+                        .all()
+                        .get()
+                        .get(group)
+                        .get(timeout.name())
+                        .value())
+                .isEqualTo("50000"));
+    }
+
     private static AclBinding grant(String principal, String topic, PatternType type) {
         return new AclBinding(
                 new ResourcePattern(ResourceType.TOPIC, topic, type),
@@ -269,7 +294,28 @@ class LinkLifeIT {
     }
 
     @Test
-    @Order(8)
+    @Order(9)
+    void aTopicMovesToALinkOfItsOwnAndFlipsAlone() throws Exception {
+        assertThatThrownBy(() -> sandbox.createLink("solo", "east", "--topics", "fresh", "--groups", ""))
+                .hasMessageContaining("already covers fresh");
+        sandbox.twinlog("east", "link", "alter", "--exclude", "own.*", "--exclude", "fresh");
+        sandbox.createLink("solo", "east", "--topics", "fresh", "--groups", "");
+        eventually(() -> assertThat(sandbox.twinlog("west", "status", "--link", "solo")
+                        .get("promotable")
+                        .asBoolean())
+                .isTrue());
+
+        sandbox.twinlog("west", "switchover", "--link", "solo");
+
+        west.write("fresh", 0, 1);
+        east.write("orders", 1, 1);
+        eventually(() -> assertThat(east.end("fresh", 0).offset()).isEqualTo(6));
+        eventually(() -> assertThat(west.end("orders", 1).offset()).isEqualTo(1));
+        sandbox.twinlog("west", "link", "delete", "--link", "solo");
+    }
+
+    @Test
+    @Order(10)
     void theDriverHasEveryMetricWithAKnownValue() throws Exception {
         VirtualMachine driver =
                 VirtualMachine.attach(Long.toString(sandbox.pid("west/201").orElseThrow()));
@@ -291,7 +337,7 @@ class LinkLifeIT {
     }
 
     @Test
-    @Order(9)
+    @Order(11)
     void onlyTheStandbysOwnTopicsElectUncleanly() throws Exception {
         Map<String, String> unclean = Map.of("unclean.leader.election.enable", "true", "min.insync.replicas", "1");
         Uuid id = east.admin
@@ -324,7 +370,7 @@ class LinkLifeIT {
     }
 
     @Test
-    @Order(10)
+    @Order(12)
     void aPlainBrokerJoinsOnlyAfterTheLastLinkIsGone() throws Exception {
         sandbox.stop("west/203");
         sandbox.useAgent("west/203", false);
@@ -341,6 +387,15 @@ class LinkLifeIT {
                 .contains("orders")
                 .noneMatch(topic -> topic.startsWith(Internal.PREFIX + ".main")));
         west.write("orders", 0, 1);
+    }
+
+    @Test
+    @Order(13)
+    void theWholeClusterThenRunsWithoutTheAgent() throws Exception {
+        long end = west.end("orders", 0).offset();
+        restart("west", false);
+        west.write("orders", 0, 1);
+        assertThat(west.end("orders", 0).offset()).isEqualTo(end + 1);
     }
 
     private static void restart(String node, boolean agent) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -21,7 +22,7 @@ import org.apache.kafka.metadata.ScramCredentialData;
 import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
 
-/** Kafka's ACLs, quotas and SCRAM credentials as {@link AccessEntry}, and back. */
+/** Kafka's ACLs, quotas, SCRAM credentials and group settings as {@link AccessEntry}, and back. */
 public final class AccessCodec {
     /** Stands for the default user or client ID of a quota. No name can be it, since each has a prefix. */
     private static final String DEFAULT_NAME = "default";
@@ -89,6 +90,10 @@ public final class AccessCodec {
                 hex.formatHex(credential.serverKey()),
                 Integer.toString(credential.iterations()));
         return new AccessEntry(AccessEntry.Kind.SCRAM, List.of(user, mechanism.name()), value, false);
+    }
+
+    public static AccessEntry of(ConfigResource group, String setting, String value) {
+        return new AccessEntry(AccessEntry.Kind.GROUP_SETTING, List.of(group.name(), setting), value, false);
     }
 
     static UserScramCredentialRecord credential(AccessEntry entry) {

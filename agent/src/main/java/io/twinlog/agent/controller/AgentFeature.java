@@ -6,11 +6,13 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.feature.Features;
 import org.apache.kafka.common.feature.SupportedVersionRange;
 import org.apache.kafka.common.metadata.FeatureLevelRecord;
 import org.apache.kafka.controller.TwinlogQuorum;
+import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.VersionRange;
@@ -60,6 +62,16 @@ public final class AgentFeature {
             checkEveryNode(quorum.brokers(), quorum.controllers());
             batch.add(new FeatureLevelRecord().setName(NAME).setFeatureLevel(LEVEL));
         }
+    }
+
+    /** A plain controller dies on the record that set the level, so the log must start after the one that cleared it. */
+    public static boolean needsSnapshot(MetadataDelta delta) {
+        return delta.featuresDelta() != null
+                && delta.image().features().finalizedVersions().containsKey(NAME)
+                && delta.featuresDelta()
+                        .changes()
+                        .getOrDefault(NAME, Optional.of(LEVEL))
+                        .isEmpty();
     }
 
     static void release(Batch batch) {

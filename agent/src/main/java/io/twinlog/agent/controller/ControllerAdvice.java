@@ -13,6 +13,7 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartiti
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.metadata.VersionRange;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
@@ -48,6 +49,18 @@ final class ControllerAdvice {
         @Advice.OnMethodExit
         static void exit(@Advice.Return Map<String, VersionRange> features) {
             AgentFeature.advertiseOnController(features);
+        }
+    }
+
+    static final class Snapshot {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.Argument(0) MetadataDelta delta,
+                @Advice.FieldValue("maxBytesSinceLastSnapshot") long limit,
+                @Advice.FieldValue(value = "bytesSinceLastSnapshot", readOnly = false) long bytes) {
+            if (AgentFeature.needsSnapshot(delta)) {
+                bytes = Math.min(limit, Long.MAX_VALUE / 2);
+            }
         }
     }
 

@@ -4,10 +4,14 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
 import org.apache.kafka.common.requests.ApiError;
@@ -42,6 +46,7 @@ final class MirrorAccess {
                     only(AccessEntry.Kind.QUOTA, call.remove())
                             .forEach(entry -> steps.add(alterQuota(entry, true, refused)));
                     only(AccessEntry.Kind.SCRAM, call.remove()).forEach(entry -> steps.add(removeCredential(entry)));
+                    steps.add(alterGroups(call, refused));
                     return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new));
                 })
                 .thenCompose(done -> log.write("Barrier", batch -> refused))
@@ -84,6 +89,27 @@ final class MirrorAccess {
                 .thenAccept(results -> results.values().stream()
                         .filter(ApiError::isFailure)
                         .forEach(error -> refused.put(entry.toString(), error.messageWithFallback())));
+    }
+
+    /** A group's settings change together, since Kafka checks them against each other. */
+    private CompletableFuture<?> alterGroups(ControllerCalls.MirrorAccess call, Map<String, String> refused) {
+        Map<ConfigResource, Map<String, Map.Entry<AlterConfigOp.OpType, String>>> changes = new HashMap<>();
+        BiConsumer<AccessEntry, AlterConfigOp.OpType> change = (entry, operation) -> changes.computeIfAbsent(
+                        new ConfigResource(
+                                ConfigResource.Type.GROUP, entry.key().get(0)),
+                        group -> new HashMap<>())
+                .put(entry.key().get(1), Map.entry(operation, entry.value()));
+        only(AccessEntry.Kind.GROUP_SETTING, call.put())
+                .forEach(entry -> change.accept(entry, AlterConfigOp.OpType.SET));
+        only(AccessEntry.Kind.GROUP_SETTING, call.remove())
+                .forEach(entry -> change.accept(entry, AlterConfigOp.OpType.DELETE));
+        return controller
+                .incrementalAlterConfigs(TwinlogQuorum.context(), changes, false, false)
+                .thenAccept(results -> results.forEach((group, error) -> {
+                    if (error.isFailure()) {
+                        refused.put("the settings of group " + group.name(), error.messageWithFallback());
+                    }
+                }));
     }
 
     private static List<AccessEntry> only(AccessEntry.Kind kind, List<AccessEntry> entries) {

@@ -34,6 +34,12 @@ enum Hook {
             "defaultSupportedFeatureMap",
             1,
             "controller.ControllerAdvice$ControllerFeature"),
+    /** Takes a metadata snapshot when the last link is deleted, so that plain controllers can start. */
+    SNAPSHOT(
+            "org.apache.kafka.image.publisher.SnapshotGenerator",
+            "onMetadataUpdate",
+            3,
+            "controller.ControllerAdvice$Snapshot"),
     /** Starts a new topic in its band, and refuses clients on the standby. */
     CREATE_TOPIC(
             "org.apache.kafka.controller.ReplicationControlManager",

@@ -4,9 +4,11 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.sync.TopicSync;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@code status} and {@code check} on the driver, from the protocol and the brokers of both clusters. */
@@ -61,11 +64,7 @@ public final class StatusService implements Component {
                         .thenCombineAsync(
                                 local,
                                 (peer, own) -> Statuses.of(
-                                        broker.clusterId(),
-                                        protocol,
-                                        broker.topics(link.name()),
-                                        own,
-                                        peer.orElse(null)),
+                                        broker.clusterId(), protocol, mirroredTopics(link), own, peer.orElse(null)),
                                 broker.threads().workers()));
     }
 
@@ -89,7 +88,20 @@ public final class StatusService implements Component {
         }
         reports.add(CompletableFuture.completedFuture(only(ClusterProblems.of(broker.view(), link))));
         return Futures.all(reports)
-                .thenApplyAsync(Findings::merge, broker.threads().workers());
+                .thenApplyAsync(
+                        all -> Findings.merge(all).withoutLagOf(deleted(link)),
+                        broker.threads().workers());
+    }
+
+    private List<LocalCluster.Topic> mirroredTopics(Link link) {
+        Set<String> deleted = deleted(link);
+        return broker.topics(link.name()).stream()
+                .filter(topic -> !deleted.contains(topic.name()))
+                .toList();
+    }
+
+    private Set<String> deleted(Link link) {
+        return broker.service(TopicSync.class).deletedOnWriter(link);
     }
 
     private static Findings findings(Health.Report report) {

@@ -48,6 +48,7 @@ final class LinkSync {
     private @Nullable String digest;
     private @Nullable Inputs settled;
     private long settledNanos;
+    private volatile Set<String> deleted = Set.of();
 
     private record Inputs(@Nullable String digest, long revision) {}
 
@@ -125,6 +126,7 @@ final class LinkSync {
                     .filter(topic -> !refused.containsKey(topic.name()))
                     .toList();
             if (changes.isEmpty()) {
+                deleted = plan.deleted();
                 return new Outcome(plan, refused);
             }
             long revision = metadata.seen().revision();
@@ -158,6 +160,10 @@ final class LinkSync {
         return "The standby cannot make its copy of "
                 + Names.some(outcome.refused().keySet()) + " ("
                 + outcome.refused().values().iterator().next() + ")";
+    }
+
+    Set<String> deleted() {
+        return deleted;
     }
 
     void report(Health.Report report) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
@@ -25,7 +26,7 @@ import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
 
-/** The ACLs, quotas and SCRAM credentials of this cluster that concern a link. */
+/** The ACLs, quotas, SCRAM credentials and group settings of this cluster that concern a link. */
 final class LocalAccess {
     private final Set<String> superUsers;
 
@@ -76,6 +77,11 @@ final class LocalAccess {
                 .mechanisms()
                 .forEach((mechanism, users) ->
                         users.forEach((user, credential) -> entries.add(AccessCodec.of(user, mechanism, credential))));
+        image.configs().resourceData().forEach((resource, settings) -> {
+            if (resource.type() == ConfigResource.Type.GROUP) {
+                settings.data().forEach((setting, value) -> entries.add(AccessCodec.of(resource, setting, value)));
+            }
+        });
         return entries.stream().filter(entry -> covers(scope, entry)).toList();
     }
 
@@ -83,6 +89,7 @@ final class LocalAccess {
         return switch (entry.kind()) {
             case ACL -> covers(scope, AccessCodec.acl(entry));
             case SCRAM -> scope.coversUser(entry.key().get(0));
+            case GROUP_SETTING -> scope.link().coversGroup(entry.key().get(0));
             case QUOTA -> {
                 Map<String, String> entity = AccessCodec.entity(entry).entries();
                 String user = entity.get(ClientQuotaEntity.USER);

@@ -19,6 +19,7 @@ import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.image.MetadataDelta;
@@ -68,6 +69,12 @@ public final class TopicSync implements Component {
         syncs.keySet().retainAll(links.stream().map(link -> link.spec().id()).toList());
         links.forEach(
                 link -> broker.threads().workers().execute(() -> syncOf(link).poll(link)));
+    }
+
+    /** On the standby's driver: the topics that the writer has deleted, whose copies are kept but cannot lag. */
+    public Set<String> deletedOnWriter(Link link) {
+        LinkSync sync = syncs.get(link.spec().id());
+        return sync == null ? Set.of() : sync.deleted();
     }
 
     private LinkSync syncOf(Link link) {

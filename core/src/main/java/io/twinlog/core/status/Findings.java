@@ -74,6 +74,11 @@ public record Findings(
                 Stream.concat(lags.stream(), missing).sorted(WORST_FIRST).toList(), figures, syncs, problems);
     }
 
+    public Findings withoutLagOf(Set<String> topics) {
+        return new Findings(
+                lags.stream().filter(lag -> !topics.contains(lag.topic())).toList(), figures, syncs, problems);
+    }
+
     /** Adds what only the other cluster knows: the standby measures lag, and the writer sees the clients. */
     public Findings withPeer(Findings peer, String peerName) {
         Map<String, Long> allFigures = new TreeMap<>(peer.figures);

@@ -3,7 +3,7 @@ package io.twinlog.core.sync;
 import java.util.List;
 
 /**
- * One ACL, one quota of one client, or one SCRAM credential.
+ * One ACL, one quota of one client, one SCRAM credential, or one setting of one group.
  *
  * @param key the fields that identify it
  * @param value what it is set to; a secret for a credential
@@ -13,7 +13,8 @@ public record AccessEntry(Kind kind, List<String> key, String value, boolean imp
     public enum Kind {
         ACL,
         QUOTA,
-        SCRAM
+        SCRAM,
+        GROUP_SETTING
     }
 
     /** Stands for the entry in Twinlog's own state. The value has no part in it. */

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,13 +108,18 @@ public record TopicPlan(
         }
     }
 
+    /** The names of the orphans for which the writer has no other topic. */
+    public Set<String> deleted() {
+        return orphans.stream()
+                .map(TopicSpec::name)
+                .filter(name -> !recreated.contains(name))
+                .collect(Collectors.toSet());
+    }
+
     /** What an operator must know of this difference, leaving out what the sync removes by itself. */
     public List<Problem> problems() {
         List<Problem> problems = new ArrayList<>();
-        List<String> deleted = orphans.stream()
-                .map(TopicSpec::name)
-                .filter(name -> !recreated.contains(name))
-                .toList();
+        Set<String> deleted = deleted();
         if (!deleted.isEmpty()) {
             problems.add(new Problem(
                     "topic-deleted",
