@@ -129,7 +129,7 @@ class RunbooksIT {
         }
     }
 
-    /** A quick build makes no archive, so then its folder is packed here. */
+    /** A quick build makes no archive, so then its folder is copied instead. */
     private void unpackRelease() throws Exception {
         environment.put("BUILT", ROOT.resolve("dist/target").toString());
         shell("""
