@@ -96,7 +96,9 @@ class UsageTest {
                                 "\n", command.getCommandSpec().usageMessage().footer())
                         .replace("\\\n", " ")
                         .lines())
-                .map(line -> line.replaceAll("'[^']*'", "quoted").replaceAll(" [>|#] .*", "").strip())
+                .map(line -> line.replaceAll("'[^']*'", "quoted")
+                        .replaceAll(" [>|#] .*", "")
+                        .strip())
                 .filter(line -> line.startsWith("twinlog "))
                 .toList();
 
