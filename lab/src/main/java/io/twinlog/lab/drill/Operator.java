@@ -29,12 +29,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 
 /** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
 final class Operator {
-    private static final Duration LIMIT = Duration.ofMinutes(3);
+    private static final Duration LIMIT = Duration.ofMinutes(2);
 
     /** Runs the command line against one cluster, with {@code --json}. */
     interface Commands {
@@ -156,10 +159,10 @@ final class Operator {
     /** A command must succeed at once, unless faults are striking it; then it is repeated. */
     private JsonNode order(Site site, String command) {
         long untilUs = Clock.nowUs() + (layout.profile().faultsInFlips() ? LIMIT.toNanos() / 1_000 : 0);
-        CommandRun run = commands.run(site, command);
-        while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
-            run = commands.run(site, command);
-        }
+        CommandRun run = runWithinLimit(site, command);
+while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
+run = runWithinLimit(site, command);
+}
         if (run.exitCode() != 0) {
             throw new Refusal(
                     command + " on " + site + " failed: " + run.stderr().strip());
@@ -167,7 +170,21 @@ final class Operator {
         return run.json();
     }
 
-    /** Partitions that stayed closed get their cuts later, and the history then has them. */
+    private CommandRun runWithinLimit(Site site, String command) {
+FutureTask<CommandRun> run = new FutureTask<>(() -> commands.run(site, command));
+new Thread(run, command).start();
+try {
+return run.get(LIMIT.toSeconds(), TimeUnit.SECONDS);
+} catch (TimeoutException e) {
+throw new Refusal("%s on %s was not done after %d s: %s".formatted(command, site, LIMIT.toSeconds(), commands.run(site, "status").json().path("activity")));
+} catch (ExecutionException | InterruptedException e) {
+throw new Refusal(command + " on " + site + " could not be run (" + e + ").");
+} finally {
+run.cancel(true);
+}
+}
+
+/** Partitions that stayed closed get their cuts later, and the history then has them. */
     private JsonNode awaitWholeReport(Site site, String command, JsonNode first) {
         AtomicReference<JsonNode> latest = new AtomicReference<>(first);
         Await.within(LIMIT, () -> {

@@ -15,17 +15,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An idempotent producer with its own producer ID and one batch in flight. Like librdkafka, it takes
- * a refused sequence number as fatal.
- */
+/** An idempotent producer with its own producer ID and one batch in flight. */
 final class LightProducer {
     private static final long LINGER_US = 100_000;
     private static final int BATCH_BYTES = 256_000;
     private static final int PARTITIONS = 3;
 
     /** Records that are sent, and retried, together. */
-    record Batch(int partition, MemoryRecords bytes, List<Sent> records) {}
+    record Batch(int partition, MemoryRecords bytes, List<SimpleRecord> contents, List<Sent> records) {}
 
     final Client client;
     boolean waiting;
@@ -93,13 +90,16 @@ final class LightProducer {
             unanswered.add(new Sent(partition, id, 0, bytes, false, -1, traffic.dueUs(), 0));
             total += bytes;
         }
-        int sequence = sequences.merge(partition, contents.size(), Integer::sum) - contents.size();
+        return number(partition, contents, unanswered);
+}
+
+private Batch number(int partition, List<SimpleRecord> contents, List<Sent> unanswered) {
+int sequence = sequences.merge(partition, contents.size(), Integer::sum) - contents.size();
         Compression codec = Compression.of(Traffic.codec(client)).build();
         return new Batch(
                 partition,
                 MemoryRecords.withIdempotentRecords(
-                        codec, producerId, epoch, sequence, contents.toArray(SimpleRecord[]::new)),
-                unanswered);
+                        codec, producerId, epoch, sequence, contents.toArray(SimpleRecord[]::new)), contents, unanswered);
     }
 
     /** Returns whether the batch is to be retried. */
@@ -107,7 +107,11 @@ final class LightProducer {
         waiting = false;
         if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
             finish(true, baseOffset);
-        } else if (error.exception() instanceof RetriableException) {
+        } else if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && batch != null) {
+// Brokers take this for Kafka's Java client, which starts a new epoch here and sends again.
+takeId(producerId, (short) (epoch + 1));
+batch = number(batch.partition(), batch.contents(), batch.records());
+} else if (error.exception() instanceof RetriableException) {
             backOff();
             return true;
         } else {
