@@ -111,7 +111,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
 
     private SandboxOptions options() {
         SandboxOptions options = new SandboxOptions()
-                .fullSpeed(true)
+                .fullSpeed(profile.fullSpeed())
                 .brokers(profile.brokers())
                 .controllers(profile.controllers())
                 .heap(profile.heap())

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -160,9 +161,9 @@ final class Operator {
     private JsonNode order(Site site, String command) {
         long untilUs = Clock.nowUs() + (layout.profile().faultsInFlips() ? LIMIT.toNanos() / 1_000 : 0);
         CommandRun run = runWithinLimit(site, command);
-while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
-run = runWithinLimit(site, command);
-}
+        while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
+            run = runWithinLimit(site, command);
+        }
         if (run.exitCode() != 0) {
             throw new Refusal(
                     command + " on " + site + " failed: " + run.stderr().strip());
@@ -171,20 +172,25 @@ run = runWithinLimit(site, command);
     }
 
     private CommandRun runWithinLimit(Site site, String command) {
-FutureTask<CommandRun> run = new FutureTask<>(() -> commands.run(site, command));
-new Thread(run, command).start();
-try {
-return run.get(LIMIT.toSeconds(), TimeUnit.SECONDS);
-} catch (TimeoutException e) {
-throw new Refusal("%s on %s was not done after %d s: %s".formatted(command, site, LIMIT.toSeconds(), commands.run(site, "status").json().path("activity")));
-} catch (ExecutionException | InterruptedException e) {
-throw new Refusal(command + " on " + site + " could not be run (" + e + ").");
-} finally {
-run.cancel(true);
-}
-}
+        FutureTask<CommandRun> run = new FutureTask<>(() -> commands.run(site, command));
+        new Thread(run, command).start();
+        try {
+            return run.get(LIMIT.toSeconds(), TimeUnit.SECONDS);
+        } catch (TimeoutException e) {
+            throw new Refusal("%s on %s was not done after %d s: %s"
+                    .formatted(
+                            command,
+                            site,
+                            LIMIT.toSeconds(),
+                            commands.run(site, "status").json().path("activity")));
+        } catch (ExecutionException | InterruptedException e) {
+            throw new Refusal(command + " on " + site + " could not be run (" + e + ").");
+        } finally {
+            run.cancel(true);
+        }
+    }
 
-/** Partitions that stayed closed get their cuts later, and the history then has them. */
+    /** Partitions that stayed closed get their cuts later, and the history then has them. */
     private JsonNode awaitWholeReport(Site site, String command, JsonNode first) {
         AtomicReference<JsonNode> latest = new AtomicReference<>(first);
         Await.within(LIMIT, () -> {

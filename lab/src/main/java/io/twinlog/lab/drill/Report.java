@@ -54,7 +54,7 @@ public record Report(
         List<String> lines = new ArrayList<>();
         for (FlipFigures flip : flips) {
             lines.add(
-                    "%-18s to %s: %5.2f s (command %.2f, last write %.2f, last read %.2f), %d acknowledged records lost"
+                    "%-18s to %s: %5.2f s (command %.2f, last write %.2f, last read %.2f; last commit %.2f), %d acknowledged records lost"
                             .formatted(
                                     flip.step(),
                                     flip.to(),
@@ -62,6 +62,7 @@ public record Report(
                                     flip.commandS(),
                                     flip.lastWriteS(),
                                     flip.lastReadS(),
+                                    flip.lastCommitS(),
                                     flip.recordsLost()));
         }
         figures.forEach((name, value) -> lines.add("%-32s %s".formatted(name, value)));

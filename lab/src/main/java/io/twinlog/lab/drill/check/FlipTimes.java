@@ -110,14 +110,18 @@ final class FlipTimes implements Check {
         }
     }
 
-    private void requireCommits(Flip flip) {
+    /** When each transactional producer first committed something that it began after the flip. */
+    private Map<Client, Long> firstCommitsUs(Flip flip) {
         long nextFlipUs = evidence.excuses().nextFlipUs(flip);
-        Set<Client> committed = evidence.general(Ended.class)
+        return evidence.general(Ended.class)
                 .filter(end -> end.outcome() == Outcome.COMMITTED
                         && end.beganUs() > flip.endUs()
                         && end.beganUs() < nextFlipUs)
-                .map(end -> Client.ownerOf(end.transaction()))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(end -> Client.ownerOf(end.transaction()), Ended::doneUs, Math::min));
+    }
+
+    private void requireCommits(Flip flip) {
+        Set<Client> committed = firstCommitsUs(flip).keySet();
         IntStream.range(0, evidence.layout().profile().openTransactions())
                 .mapToObj(i -> new Client(Role.TRANSACTOR, i))
                 .filter(client -> !committed.contains(client))
@@ -155,6 +159,10 @@ final class FlipTimes implements Check {
                 write.map(e -> evidence.layout().name(e.getKey()).toString()).orElse(""),
                 readS,
                 read.map(e -> e.getKey().toString()).orElse(""),
+                Clock.seconds(firstCommitsUs(flip).values().stream()
+                        .mapToLong(us -> us - flip.startUs())
+                        .max()
+                        .orElse(0)),
                 Clock.seconds(tally.gapUs.get()),
                 tally.lost.sum(),
                 busiest.map(Map.Entry::getValue).orElse(0L),

@@ -91,15 +91,17 @@ final class LightProducer {
             total += bytes;
         }
         return number(partition, contents, unanswered);
-}
+    }
 
-private Batch number(int partition, List<SimpleRecord> contents, List<Sent> unanswered) {
-int sequence = sequences.merge(partition, contents.size(), Integer::sum) - contents.size();
+    private Batch number(int partition, List<SimpleRecord> contents, List<Sent> unanswered) {
+        int sequence = sequences.merge(partition, contents.size(), Integer::sum) - contents.size();
         Compression codec = Compression.of(Traffic.codec(client)).build();
         return new Batch(
                 partition,
                 MemoryRecords.withIdempotentRecords(
-                        codec, producerId, epoch, sequence, contents.toArray(SimpleRecord[]::new)), contents, unanswered);
+                        codec, producerId, epoch, sequence, contents.toArray(SimpleRecord[]::new)),
+                contents,
+                unanswered);
     }
 
     /** Returns whether the batch is to be retried. */
@@ -108,10 +110,10 @@ int sequence = sequences.merge(partition, contents.size(), Integer::sum) - conte
         if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
             finish(true, baseOffset);
         } else if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && batch != null) {
-// Brokers take this for Kafka's Java client, which starts a new epoch here and sends again.
-takeId(producerId, (short) (epoch + 1));
-batch = number(batch.partition(), batch.contents(), batch.records());
-} else if (error.exception() instanceof RetriableException) {
+            // Brokers take this for Kafka's Java client, which starts a new epoch here and sends again.
+            takeId(producerId, (short) (epoch + 1));
+            batch = number(batch.partition(), batch.contents(), batch.records());
+        } else if (error.exception() instanceof RetriableException) {
             backOff();
             return true;
         } else {

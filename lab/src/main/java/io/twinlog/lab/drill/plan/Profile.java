@@ -16,6 +16,7 @@ public record Profile(
         int brokers,
         int controllers,
         String heap,
+        boolean fullSpeed,
         int rttMs,
         int internalPartitions,
         int partitions,

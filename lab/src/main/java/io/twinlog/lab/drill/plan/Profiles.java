@@ -112,6 +112,7 @@ public final class Profiles {
                 number("brokers"),
                 number("controllers"),
                 word("heap"),
+                flag("full_speed"),
                 number("rtt_ms"),
                 number("internal_partitions"),
                 number("partitions"),
@@ -133,8 +134,7 @@ public final class Profiles {
                         .filter(name -> !name.isEmpty())
                         .map(Profiles::step)
                         .toList(),
-                choose("faults_in_flips value", word("faults_in_flips"), List.of("true", "false"))
-                        .equals("true"),
+                flag("faults_in_flips"),
                 Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
                         .filter(option -> !option.isEmpty())
                         .toList(),
@@ -144,6 +144,10 @@ public final class Profiles {
 
     private String word(String key) {
         return Objects.requireNonNull(values.get(key), key).toLowerCase(Locale.ROOT);
+    }
+
+    private boolean flag(String key) {
+        return choose(key + " value", word(key), List.of("true", "false")).equals("true");
     }
 
     private int number(String key) {

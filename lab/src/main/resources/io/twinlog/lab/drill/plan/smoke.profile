@@ -3,6 +3,7 @@ prefix = drill
 brokers = 3
 controllers = 1
 heap = 768m
+full_speed = false
 rtt_ms = 0
 internal_partitions = 6
 partitions = 120
