@@ -3,6 +3,7 @@ package io.twinlog.agent.fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.requests.DeleteRecordsResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the fence again before a write is acknowledged, and words its refusals for the client that gets them. */
 public final class Acknowledgements {
@@ -32,12 +34,16 @@ public final class Acknowledgements {
         broker.health().register(direct::report);
     }
 
-    /** The name of a topic in a Produce response, which has only its ID for newer clients; empty if unknown. */
     public static String topicName(LinkView view, TopicProduceResponse topic) {
-        if (topic.name() != null && !topic.name().isEmpty()) {
-            return topic.name();
+        return topicName(view, topic.name(), topic.topicId());
+    }
+
+    /** Newer clients produce to a topic by its ID alone. Empty if that is unknown. */
+    static String topicName(LinkView view, @Nullable String name, Uuid id) {
+        if (name != null && !name.isEmpty()) {
+            return name;
         }
-        TopicImage known = view.image().topics().getTopic(topic.topicId());
+        TopicImage known = view.image().topics().getTopic(id);
         return known == null ? "" : known.name();
     }
 

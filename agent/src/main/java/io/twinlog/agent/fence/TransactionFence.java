@@ -1,6 +1,7 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
@@ -8,10 +9,12 @@ import io.twinlog.core.link.Phase;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ final class TransactionFence {
 
     void register() {
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
+        broker.requests().before(ApiKeys.PRODUCE, this::refuseWrite);
         broker.requests().after(ApiKeys.END_TXN, this::ended);
     }
 
@@ -44,6 +48,23 @@ final class TransactionFence {
         broker.requests()
                 .fail(request, (isFinal ? Errors.POLICY_VIOLATION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception());
         return true;
+    }
+
+    /** Kafka would open the transaction before the append meets the fence. No transaction spans links. */
+    private boolean refuseWrite(Request request) {
+        ProduceRequest produce = request.body(ProduceRequest.class);
+        if (produce.transactionalId() == null) {
+            return false;
+        }
+        LinkView view = broker.view();
+        for (TopicProduceData topic : produce.data().topicData()) {
+            Link link = view.linkOfTopic(Acknowledgements.topicName(view, topic.name(), topic.topicId()));
+            if (link != null && !fence.takesWrites(link)) {
+                broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Unlike a write, a commit may be decided after the final point, so a fenced cluster acknowledges none. */

@@ -3,6 +3,7 @@ package io.twinlog.agent.producers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -14,6 +15,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +29,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries transactional IDs across flips. A promoted cluster writes the old writer's into its own coordinators' log,
@@ -34,6 +38,8 @@ import java.util.function.Supplier;
  * a coordinator that moves needs nothing but that log.
  */
 public final class Handover implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+    private static final long SHORT_SHADOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final Duration READ_AHEAD_PAUSE = Duration.ofSeconds(1);
     private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -44,11 +50,17 @@ public final class Handover implements Component {
 
     private record Key(UUID link, int partition) {}
 
-    private record Settling(int band, int coordinatorEpoch, CompletableFuture<Void> done) {}
+    private record Settling(int band, int coordinatorEpoch, CompletableFuture<Void> done) {
+        Optional<String> failure() {
+            return done.handle((none, failure) -> Optional.ofNullable(failure).map(Futures::message))
+                    .getNow(Optional.empty());
+        }
+    }
 
     public Handover(Broker broker) {
         this.broker = broker;
         new ReturningProducers(broker, this).register();
+        broker.health().register(this::report);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
             return onEachShard(shard -> Futures.await(settled(link, shard, call.lossy())), List::of);
@@ -105,14 +117,13 @@ public final class Handover implements Component {
     }
 
     private void settle(Link link, Shard shard, boolean lossy) {
-        ShadowedIds.Contents theirs = shadow(link, shard.index).readAll();
         Coverage coverage = broker.service(Coverage.class);
         PartitionId partition = new PartitionId(Shadow.TRANSACTIONS.pointId(), shard.index);
-        if (coverage.covers(link, partition, theirs.end(), theirs.coordinatorEpoch())) {
-            throw new NoAnswer("the transactions shadow is not yet readable up to the recovery point");
-        }
+        ShadowedIds.Contents theirs = readUpToPoint(link, partition, coverage);
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID.
-        boolean exact = !lossy && EpochBands.bandOf(shard.epoch()) > EpochBands.bandOf(theirs.coordinatorEpoch());
+        boolean exact = !lossy
+                && theirs.whole()
+                && EpochBands.bandOf(shard.epoch()) > EpochBands.bandOf(theirs.coordinatorEpoch());
         Set<String> names = new HashSet<>(theirs.ids().keySet());
         shard.entries().stream().filter(entry -> entry.isRetiredBy(link)).forEach(entry -> names.add(entry.name()));
         shard.replace(names, (name, ours) -> {
@@ -127,6 +138,42 @@ public final class Handover implements Component {
             Entry last = ours == null || logged.entry().id().supersedesKept() ? logged.entry() : ours;
             boolean survived = !lossy || coverage.covers(link, partition, logged.offset(), logged.leaderEpoch());
             return last.with(last.id().carried(exact, survived));
+        });
+    }
+
+    /** A shadow's new leader shows less than it has for a moment. One that stays short must not block for good. */
+    private ShadowedIds.Contents readUpToPoint(Link link, PartitionId partition, Coverage coverage) {
+        ShadowedIds shadow = shadow(link, partition.index());
+        boolean bounded = !coverage.covers(link, partition, Long.MAX_VALUE - 1, -1);
+        long deadline = System.nanoTime() + SHORT_SHADOW_NANOS;
+        while (bounded && coverage.covers(link, partition, shadow.catchUp(), -1)) {
+            if (System.nanoTime() - deadline > 0) {
+                LOG.warn(
+                        "Transactions shadow {} of link {} ends before the recovery point",
+                        partition.index(),
+                        link.name());
+                return shadow.readAll(false);
+            }
+            LockSupport.parkNanos(RETRY_NANOS);
+        }
+        return shadow.readAll(true);
+    }
+
+    private void report(Link link, Health.Report report) {
+        Set<Integer> led = Shard.led(broker).keySet();
+        settlings.forEach((key, settling) -> {
+            if (key.link().equals(link.spec().id())
+                    && led.contains(key.partition())
+                    && settling.band() == link.state().localBand()) {
+                settling.failure()
+                        .ifPresent(reason -> report.problems()
+                                .add(new Problem(
+                                        "transactions-unsettled",
+                                        false,
+                                        "The transactional producers of coordinator " + key.partition() + " wait: "
+                                                + reason + ".",
+                                        "Bring back the brokers that hold that partition and its shadow.")));
+            }
         });
     }
 

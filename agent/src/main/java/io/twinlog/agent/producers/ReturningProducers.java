@@ -5,12 +5,14 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Interruption;
+import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionStateManagerConfig;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.RequestLocal;
@@ -62,8 +65,8 @@ final class ReturningProducers {
 
     private boolean intercept(Request request) {
         TransactionRequest asked = TransactionRequest.of(request);
-        if (asked == null || asked.producerId() < 0) {
-            return false;
+        if (asked == null) {
+            return awaitsSettling(request) && fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
         }
         var state = Shard.coordinator(broker).transactionManager().getTransactionState(asked.id());
         if (state.isLeft()) {
@@ -74,22 +77,58 @@ final class ReturningProducers {
         if (entry != null && entry.id().mark() == null) {
             return entry.id().producerId() != asked.producerId() && repeatRenewal(request, asked, entry.id());
         }
-        return isAuthorized(request, asked) && receive(request, asked, entry);
+        boolean newInstance = asked.producerId() < 0;
+        if ((newInstance && entry == null) || !isAuthorized(request, asked)) {
+            return false;
+        }
+        if (awaitsSettling(asked.id(), entry)) {
+            return fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        }
+        if (newInstance && request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
+            closeIfRetired(found.get().transactionMetadata());
+        }
+        return !newInstance && receive(request, asked, entry);
+    }
+
+    /** A partition's leader adds partitions on its producers' behalf, which would bring a retired entry back to life. */
+    private boolean awaitsSettling(Request request) {
+        return request.body().data() instanceof AddPartitionsToTxnRequestData add
+                && add.transactions().stream()
+                        .flatMap(one -> Shard.coordinator(broker)
+                                .transactionManager()
+                                .getTransactionMetadata(one.transactionalId())
+                                .stream())
+                        .filter(kafkas -> Marking.decode(kafkas.txnStartTimestamp()) != null)
+                        .anyMatch(kafkas -> awaitsSettling(kafkas.transactionalId(), Entry.of(kafkas)));
+    }
+
+    private boolean awaitsSettling(String name, @Nullable Entry entry) {
+        return promoted().stream()
+                .anyMatch(link -> (entry == null || entry.isRetiredBy(link)) && !handover.isSettled(link, name));
+    }
+
+    private List<Link> promoted() {
+        LinkView view = broker.view();
+        return view.links().stream()
+                .filter(link -> Handover.wasPromoted(view, link))
+                .toList();
+    }
+
+    /** The other cluster may have gone on with the producer ID, and the mirrored partitions refuse a lower epoch. */
+    private static void closeIfRetired(TransactionMetadata kafkas) {
+        kafkas.inLock(() -> {
+            Marking mark = Marking.decode(kafkas.txnStartTimestamp());
+            if (mark != null && mark.retiredBy() != Marking.CARRIED && !kafkas.pendingTransitionInProgress()) {
+                kafkas.setProducerEpoch(TransactionalId.CLOSED_EPOCH);
+            }
+            return kafkas;
+        });
     }
 
     private boolean receive(Request request, TransactionRequest asked, @Nullable Entry entry) {
-        LinkView view = broker.view();
-        List<Link> promoted = view.links().stream()
-                .filter(link -> Handover.wasPromoted(view, link))
-                .toList();
-        for (Link link : promoted) {
-            if ((entry == null || entry.isRetiredBy(link)) && !handover.isSettled(link, asked.id())) {
-                return fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
-            }
-        }
         if (entry == null) {
             // The ID was first used in the records that a failover lost.
-            return !promoted.isEmpty() && mustAbort(request, asked, null);
+            return !promoted().isEmpty() && mustAbort(request, asked, null);
         }
         Interruption interruption = entry.id().interruption();
         if (interruption == null) {

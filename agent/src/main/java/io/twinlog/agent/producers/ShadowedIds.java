@@ -19,16 +19,19 @@ final class ShadowedIds {
 
     record Logged(Entry entry, long offset, int leaderEpoch) {}
 
-    /** @param coordinatorEpoch that of the last record */
-    record Contents(Map<String, Logged> ids, long end, int coordinatorEpoch) {}
+    /**
+     * @param whole whether it reaches the recovery point
+     * @param coordinatorEpoch that of the last record
+     */
+    record Contents(Map<String, Logged> ids, boolean whole, int coordinatorEpoch) {}
 
     ShadowedIds(Broker broker, Link link, int partition) {
         tail = new LogTail(broker, Shadow.TRANSACTIONS.topic(link.spec()), partition);
     }
 
-    synchronized Contents readAll() {
-        long end = catchUp();
-        return new Contents(Map.copyOf(latest), end, coordinatorEpoch);
+    synchronized Contents readAll(boolean whole) {
+        catchUp();
+        return new Contents(Map.copyOf(latest), whole, coordinatorEpoch);
     }
 
     /** Returns the first offset not read. */

@@ -30,12 +30,20 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -73,7 +81,12 @@ class ProducersIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions().withoutLink());
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions()
+                        .withoutLink()
+                        .setting("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+                        .setting("allow.everyone.if.no.acl.found", "true"));
         east = new Wire(sandbox.east().direct());
         west = new Wire(sandbox.west().direct());
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
@@ -265,6 +278,62 @@ class ProducersIT {
         assertThat(west.produceUntilAnswered(SEQUENCES, GAPPED_LATER, 2).baseOffset())
                 .isEqualTo(3);
         assertThat(transfers(WEST, "sleeper after")).doesNotContain("zombie", "lost", "second half");
+    }
+
+    @Test
+    @Order(10)
+    void aRedirectIsGivenUnderTheClientsOwnAcls() {
+        ResourcePattern secret = new ResourcePattern(ResourceType.TOPIC, "linked-secret", PatternType.LITERAL);
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.clients()))) {
+            get(admin.createAcls(List.of(new AclBinding(
+                            secret,
+                            new AccessControlEntry("User:ANONYMOUS", "*", AclOperation.ALL, AclPermissionType.DENY))))
+                    .all());
+        }
+        String standby = sandbox.east().clients().split(",")[0];
+        Await.until(
+                LIMIT,
+                () -> Wire.metadata(standby, secret.name()).errors().containsValue(Errors.TOPIC_AUTHORIZATION_FAILED),
+                () -> "the standby ignores the ACL");
+
+        MetadataResponse redirect = Wire.metadata(standby, PROBES);
+        assertThat(redirect.errors()).isEmpty();
+        assertThat(redirect.clusterId()).isEqualTo(sandbox.west().clusterId());
+        assertThat(redirect.brokers()).hasSize(6);
+    }
+
+    @Test
+    @Order(11)
+    void checkNamesProducersThatAFlipWouldStrand() {
+        send(producer(sandbox.west().direct(), Map.of("client.id", "left-behind")), PROBES, "direct");
+
+        assertThat(sandbox.run(WEST, "check").json().get("problems").toString()).contains("left-behind");
+    }
+
+    @Test
+    @Order(12)
+    void aRefusedWriteOpensNoTransactionOnTheStandby() {
+        KafkaProducer<String, String> stranded =
+                producer(sandbox.east().direct(), Map.of("transactional.id", "stranded"));
+        stranded.initTransactions();
+        stranded.beginTransaction();
+
+        assertThatThrownBy(() -> send(stranded, TRANSFERS, "refused"))
+                .hasRootCauseInstanceOf(PolicyViolationException.class);
+        assertThat(east.describe("stranded").topicPartitions()).isEmpty();
+    }
+
+    @Test
+    @Order(13)
+    void aNewInstanceOnTheStandbyDoesNotShareTheWritersProducerId() {
+        long carried = west.describe("born-late").producerId();
+        sandbox.awaitPromotable(EAST);
+        assertThat(east.describe("born-late").producerId()).isEqualTo(carried);
+
+        producer(sandbox.east().direct(), Map.of("transactional.id", "born-late"))
+                .initTransactions();
+
+        assertThat(east.describe("born-late").producerId()).isNotEqualTo(carried);
     }
 
     private void assertAbortsAndGoesOn(KafkaProducer<String, String> producer, String next) {

@@ -30,6 +30,8 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.utils.Utils;
@@ -120,6 +122,12 @@ final class Wire implements AutoCloseable {
                 .partitions()
                 .size();
         return leader(topic, Utils.abs(transactionalId.hashCode()) % count);
+    }
+
+    static MetadataResponse metadata(String address, String topic) {
+        try (KafkaConnection connection = KafkaConnection.open(Endpoint.parse(address), Dialer.of(Map::of), TIMEOUT)) {
+            return connection.call(new MetadataRequest.Builder(List.of(topic), false), TIMEOUT);
+        }
     }
 
     static <T> T get(KafkaFuture<T> future) {
