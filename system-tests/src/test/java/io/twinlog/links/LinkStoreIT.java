@@ -25,9 +25,11 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -180,6 +182,24 @@ class LinkStoreIT {
         east.awaitTopic("orders", orders, 2);
         eventually(() -> assertThat(east.end("orders", 0).offset()).isEqualTo(3));
         sandbox.twinlog("east", "verify");
+    }
+
+    @Test
+    @Order(5)
+    void aSwitchoverKeepsEveryTopicThatWasCreatedDuringIt() throws Exception {
+        CompletableFuture<?> switchover = CompletableFuture.runAsync(() -> sandbox.twinlog("east", "switchover"));
+        Map<String, Uuid> created = new HashMap<>();
+        // Until the fence refuses one.
+        assertThatThrownBy(() -> {
+                    for (int i = 0; !switchover.isDone(); i++) {
+                        created.put("busy-" + i, west.create("busy-" + i, 1, Map.of()));
+                        Thread.sleep(100);
+                    }
+                    west.create("too-late", 1, Map.of());
+                })
+                .hasMessageContaining("not the writer");
+        switchover.get();
+        assertThat(created).isNotEmpty().allSatisfy((topic, id) -> east.awaitTopic(topic, id, 1));
     }
 
     private static UUID uuid(Uuid id) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -92,8 +93,10 @@ final class LinkSync {
             throw new NoAnswer("topics are still being synced");
         }
         try {
-            metadata.current();
-            return task.apply(fetch(link, true));
+            CompletableFuture<Long> committed = metadata.committedOffset();
+            WriterCatalog.Offer writer = fetch(link, true);
+            metadata.reach(Futures.await(committed));
+            return task.apply(writer);
         } finally {
             running.unlock();
         }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -68,9 +69,14 @@ final class LocalMetadata {
 
     /** Blocks until this broker has all that its controller had committed. */
     Seen current() {
-        reach(Futures.await(broker.network().call(Address.CONTROLLER, new Store.ReadLinks(), CALL_TIMEOUT))
-                .offset());
+        reach(Futures.await(committedOffset()));
         return seen;
+    }
+
+    CompletableFuture<Long> committedOffset() {
+        return broker.network()
+                .call(Address.CONTROLLER, new Store.ReadLinks(), CALL_TIMEOUT)
+                .thenApply(Store.Links::offset);
     }
 
     /** Blocks until the controller has made a change and this broker has applied it. */

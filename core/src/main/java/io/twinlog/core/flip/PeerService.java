@@ -155,7 +155,11 @@ final class PeerService {
             Link standby = site.link(id)
                     .filter(link -> inStep.test(link.state()))
                     .orElseThrow(() -> new NoAnswer("the standby is not following this switchover"));
-            return site.call(Address.DRIVER, new Steps.AdoptFinalPoint(standby.at(), call.point()), Site.LONG);
+            // Topics, settings and grants that changed just before the fence must cross over too.
+            return site.call(Address.DRIVER, new Steps.AdoptFinalPoint(standby.at(), call.point()), Site.LONG)
+                    .thenCombine(
+                            site.call(Address.DRIVER, new Steps.ReconcileTopics(standby.at(), false), Site.LONG),
+                            (adopted, topics) -> adopted);
         });
     }
 }
