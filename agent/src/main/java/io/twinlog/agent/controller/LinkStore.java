@@ -3,6 +3,7 @@ package io.twinlog.agent.controller;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes links in the metadata log. */
 final class LinkStore {
     private final MetadataLog log;
+    private final DeletedLinks deleted = new DeletedLinks();
 
     private @Nullable CompletableFuture<Store.Links> queuedRead;
 
@@ -64,6 +66,7 @@ final class LinkStore {
             checkSuccessor(commit, current, next);
             AgentFeature.require(log.quorum(), batch);
         } else if (current != null) {
+            deleted.add(current);
             dropShadows(current.spec(), batch);
             if (links.size() == 1) {
                 AgentFeature.release(batch);
@@ -96,6 +99,9 @@ final class LinkStore {
         if (next.generation() < 0 || next.generation() > EpochBands.LAST_GENERATION) {
             throw new Refusal("Link " + next.name() + " has used all " + EpochBands.LAST_GENERATION
                     + " generations; move its data to new topics in a new link.");
+        }
+        if (current == null) {
+            deleted.checkIsNew(next);
         }
         if (current == null || !current.spec().topics().equals(next.spec().topics())) {
             LinkRules.checkOverlap(

@@ -54,6 +54,7 @@ final class Contacts {
     private @Nullable Link peer;
     private boolean peerLacksLink;
     private @Nullable Standing standing;
+    private @Nullable Long witnessesDifferSince;
 
     Contacts(Site site, Runnable onNews) {
         this.site = site;
@@ -85,6 +86,25 @@ final class Contacts {
                 && standing.heard().contains(link.spec().peerClusterId());
     }
 
+    @Nullable
+    UUID witnessBoot() {
+        return witnessLine.answers() && standing != null ? standing.boot() : null;
+    }
+
+    /** Whether the clusters reach two different witnesses, for longer than a restart of one would explain. */
+    boolean witnessesDiffer() {
+        return witnessesDifferSince != null && site.loop.nanos() - witnessesDifferSince > RECENT.toNanos();
+    }
+
+    private void compareWitnesses(@Nullable UUID peersBoot) {
+        UUID boot = witnessBoot();
+        if (boot == null || peersBoot == null || boot.equals(peersBoot)) {
+            witnessesDifferSince = null;
+        } else if (witnessesDifferSince == null) {
+            witnessesDifferSince = site.loop.nanos();
+        }
+    }
+
     void hear(@Nullable Link news) {
         peerLacksLink = news == null;
         if (news != null
@@ -97,6 +117,7 @@ final class Contacts {
     CompletableFuture<DriverCalls.News> exchange(Link own, boolean fresh) {
         return peerLine.watch(site.call(Address.peer(own.spec()), new DriverCalls.TradeNews(own, fresh), Site.QUICK))
                 .thenApply(news -> {
+                    compareWitnesses(news.witnessBoot());
                     hear(news.link());
                     return news;
                 });

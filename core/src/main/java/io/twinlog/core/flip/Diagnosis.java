@@ -7,6 +7,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The protocol's part of a status: what stands between a link and a safe failover. */
 final class Diagnosis {
@@ -76,6 +77,12 @@ final class Diagnosis {
                     "The witness does not answer (" + contacts.witnessLine.error() + ").",
                     "Start it, or name a new one with 'twinlog link alter --witness'.");
         }
+        if (contacts.witnessesDiffer()) {
+            blocking(
+                    "two-witnesses",
+                    "The two clusters reach different witnesses, so a seal would not stop the writer.",
+                    "Stop the witness that should not run, or correct the address with 'twinlog link alter --witness'.");
+        }
         if (!contacts.peerLine.answers()) {
             problems.add(new Problem(
                     "peer-silent",
@@ -100,15 +107,17 @@ final class Diagnosis {
                 && (!contacts.peerLine.answers() || contacts.peerLacksLink());
     }
 
+    static Optional<Problem> generationsLeft(int generation) {
+        int left = EpochBands.LAST_GENERATION - generation;
+        String text = "The link can flip only " + left + " more times.";
+        return left > GENERATIONS_OF_NOTICE
+                ? Optional.empty()
+                : Optional.of(
+                        new Problem("generations", left <= 0, text, "Move its traffic to new topics in a new link."));
+    }
+
     private void checkLimits() {
-        int left = EpochBands.LAST_GENERATION - link.generation();
-        if (left <= GENERATIONS_OF_NOTICE) {
-            problems.add(new Problem(
-                    "generations",
-                    left <= 0,
-                    "The link can flip only " + left + " more times.",
-                    "Move its traffic to new topics in a new link."));
-        }
+        generationsLeft(link.generation()).ifPresent(problems::add);
         Logbook.unfinishedCuts(site, link)
                 .ifPresent(cuts -> blocking(
                         "pending-cuts",

@@ -59,12 +59,14 @@ public final class Driver {
 
     private final Site site;
     private final Pilots pilots;
+    private final PauseWatch pauseWatch;
     private final Archive archive;
     private final AtomicBoolean wakeQueued = new AtomicBoolean();
 
     public Driver(Network network, Loop loop, LocalCluster cluster, Archive archive, Supplier<UUID> randomIds) {
         site = new Site(network, loop, cluster, randomIds);
         pilots = new Pilots(site, archive);
+        pauseWatch = new PauseWatch(site);
         this.archive = archive;
     }
 
@@ -133,6 +135,7 @@ public final class Driver {
     private void heartbeat() {
         site.loop.schedule(HEARTBEAT, this::heartbeat);
         pilots.drive(true);
+        pauseWatch.check();
     }
 
     private CompletableFuture<Done> confirm(LinkVersion at) {

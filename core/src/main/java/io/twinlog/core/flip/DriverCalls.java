@@ -8,6 +8,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Positions;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that drivers make to each other, and to their brokers. */
@@ -19,8 +20,11 @@ public interface DriverCalls {
      */
     record TradeNews(Link link, boolean fresh) implements Call<News> {}
 
-    /** @param link null if the cluster does not have the link */
-    record News(@Nullable Link link) {}
+    /**
+     * @param link null if the cluster does not have the link
+     * @param witnessBoot the boot of the witness that it reaches; null if it reaches none
+     */
+    record News(@Nullable Link link, @Nullable UUID witnessBoot) {}
 
     /** Does this cluster reach the peer and the witness at the addresses of these settings? */
     record ProbeAddresses(LinkSpec spec) implements Call<Done> {}

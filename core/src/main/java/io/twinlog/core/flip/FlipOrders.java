@@ -117,6 +117,9 @@ final class FlipOrders {
             if (failure != null) {
                 return Optional.of("the witness does not answer (" + Words.cause(failure) + ")");
             }
+            if (pilots.contacts(link).witnessesDiffer()) {
+                return Optional.of("its writer was last seen using another witness");
+            }
             return link.state().ticket().atLeast(standing.aloneAt())
                     ? Optional.empty()
                     : Optional.of("its writer has since continued alone");
@@ -206,7 +209,7 @@ final class FlipOrders {
                 .handle((news, failure) -> failure == null && news.link() != null);
     }
 
-    private static void checkStandby(Link link) {
+    static void checkStandby(Link link) {
         if (link.state().inOffice()) {
             throw new Refusal("This cluster is already the writer of link '" + link.name() + "' (generation "
                     + link.generation() + "); run the command on the cluster that should become the writer.");

@@ -11,6 +11,7 @@ import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The writer's half of a switchover: DRAINING, then FENCED, then handed over or reopened. */
@@ -87,8 +88,13 @@ final class Handover {
     }
 
     private void reopen() {
+        String doing = String.valueOf(job.activity());
+        job.commit(Transitions.reopen(link), () -> abandoned(job.site, link, order, doing));
+    }
+
+    static Map<String, String> abandoned(Site site, Link link, Order order, String circumstance) {
         String summary = "The switchover ordered by " + order.orderedBy() + " ran out of time after "
-                + order.timeoutMs() + " ms while " + job.activity() + ", and the writer reopened.";
-        job.commit(Transitions.reopen(link), () -> Logbook.note(job.site, link, "switchover-abandoned", summary));
+                + order.timeoutMs() + " ms while " + circumstance + ", and the writer reopened.";
+        return Logbook.note(site, link, "switchover-abandoned", summary);
     }
 }

@@ -47,7 +47,11 @@ final class PeerService {
         Optional<Link> seen = site.link(id);
         seen.ifPresent(own -> pilots.contacts(own).hear(call.link()));
         return (call.fresh() ? site.read(id) : completedFuture(seen))
-                .thenApply(own -> new DriverCalls.News(own.orElse(null)));
+                .thenApply(own -> own.map(this::news).orElse(new DriverCalls.News(null, null)));
+    }
+
+    private DriverCalls.News news(Link own) {
+        return new DriverCalls.News(own, pilots.contacts(own).witnessBoot());
     }
 
     /** Serves this cluster's own commands too. */
@@ -115,11 +119,11 @@ final class PeerService {
         Link link = own(call.standby());
         Order underWay = link.state().order();
         if (underWay != null && underWay.kind() == FlipReport.Kind.SWITCHOVER) {
-            return completedFuture(new DriverCalls.News(link));
+            return completedFuture(news(link));
         }
         checkReadyToHandOver(link, call.standby());
         return (call.dryRun() ? completedFuture(link) : site.commit(Transitions.drain(link, call.order())))
-                .thenApply(DriverCalls.News::new);
+                .thenApply(this::news);
     }
 
     private void checkReadyToHandOver(Link link, Link standby) {

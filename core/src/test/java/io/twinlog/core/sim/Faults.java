@@ -74,7 +74,7 @@ final class Faults {
         SimCluster.BROKER_IDS.forEach(id -> restart(cluster, id));
     }
 
-    private void kill(SimCluster cluster) {
+    void kill(SimCluster cluster) {
         cluster.dead = true;
         cluster.brokers.forEach(broker -> broker.killed = true);
     }

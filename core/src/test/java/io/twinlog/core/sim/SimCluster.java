@@ -1,9 +1,11 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
@@ -26,10 +28,15 @@ final class SimCluster {
     final Map<String, Event> history = new HashMap<>();
     Image image;
     boolean dead;
+    /** Whether the controller has yet to notice what happens to its brokers. */
+    boolean unnoticed;
+
     long controllerDownUntil;
     long promotingSince;
     long lastGrantMillis = Long.MIN_VALUE / 2;
     private final World world;
+    private final DeletedLinks deleted = new DeletedLinks();
+    private int highestBand;
     private Image deposed;
     private long deposedUntil;
 
@@ -80,6 +87,14 @@ final class SimCluster {
         Link before = link();
         boolean expected =
                 before == null ? commit.expected().version() == 0 : before.at().equals(commit.expected());
+        if (expected && commit.next() == null) {
+            deleted.add(before);
+        } else if (expected && before == null) {
+            deleted.checkIsNew(commit.next());
+            if (commit.next().state().localBand() < highestBand) {
+                throw new Refusal("The topics' leader epochs are above the link's band.");
+            }
+        }
         if (expected) {
             Map<String, String> attachments = new HashMap<>(image.attachments());
             attachments.putAll(commit.attachments());
@@ -109,6 +124,7 @@ final class SimCluster {
 
     void store(Link next, Map<String, String> attachments) {
         Image before = image;
+        highestBand = Math.max(highestBand, next == null ? 0 : next.state().localBand());
         if (next != null && next.phase() == Phase.PROMOTING && before.link().phase() != Phase.PROMOTING) {
             promotingSince = world.clock.millis();
         }
@@ -137,7 +153,7 @@ final class SimCluster {
                 live.add(broker.id);
             }
         }
-        if (controllerAnswers() && !live.equals(image.live())) {
+        if (controllerAnswers() && !unnoticed && !live.equals(image.live())) {
             world.note(() -> id + " has live brokers " + live);
             publish(new Image(image.offset() + 1, image.links(), image.attachments(), live, image.plainWriter()));
         }

@@ -1,10 +1,13 @@
 package io.twinlog.core.sim;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.lease.LeaseCalls;
@@ -93,8 +96,10 @@ final class SimNetwork {
         } else if (to instanceof Address.Controller) {
             within(caller, caller, () -> {
                 if (own.controllerAnswers()) {
-                    Object result = own.serve(call);
-                    within(caller, caller, () -> reply.accept(result, null));
+                    completedFuture(call).thenApply(own::serve).whenComplete((result, failure) -> {
+                        world.promises.answered(call, failure);
+                        within(caller, caller, () -> reply.accept(result, failure));
+                    });
                 }
             });
         } else {
@@ -104,8 +109,15 @@ final class SimNetwork {
 
     /** A call from outside lands on any broker, which passes it to the one that it takes for the driver. */
     void enter(SimCluster cluster, Call<?> call, BiConsumer<Object, Throwable> reply) {
-        SimBroker first = cluster.brokers.get(world.random.nextInt(cluster.brokers.size()));
-        first.run(() -> toBroker(first, first.servedAtDriver(call) ? first.driverId() : first.id, call, reply));
+        boolean create = call instanceof Operator.CreateLink;
+        SimBroker first = cluster.brokers.get(
+                create
+                        ? cluster.image.live().stream().findFirst().orElse(0)
+                        : world.random.nextInt(cluster.brokers.size()));
+        // A create that ran late would be an order to make a cluster the writer after the applications have left it.
+        if (!create || first.isDriver()) {
+            first.run(() -> toBroker(first, first.servedAtDriver(call) ? first.driverId() : first.id, call, reply));
+        }
     }
 
     private void toBroker(SimBroker caller, int id, Call<?> call, BiConsumer<Object, Throwable> reply) {

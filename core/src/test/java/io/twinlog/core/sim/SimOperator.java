@@ -54,14 +54,7 @@ final class SimOperator {
         Link link = cluster.link();
         Link peer = cluster.peer().link();
         if (link == null) {
-            if (peer == null && cluster.image.plainWriter()) {
-                String url = World.FIRST_WITNESS;
-                NameFilter all = NameFilter.ALL;
-                send(
-                        cluster,
-                        new Operator.CreateLink(
-                                LINK, List.of("peer"), List.of("peer"), url, url, all, all, all, List.of(), false));
-            }
+            create(cluster);
         } else if (mourned == cluster.peer()) {
             vouch(cluster);
         } else if ((peer == null || !peer.spec().id().equals(link.spec().id()))
@@ -71,6 +64,15 @@ final class SimOperator {
             send(cluster, new Operator.AlterLink(LINK, null, null, null, null, null, null, null, null, false));
         } else if (link.phase() == Phase.DEPOSED || !world.calm) {
             flip(cluster, Kind.REJOIN, 0, false);
+        }
+    }
+
+    void create(SimCluster cluster) {
+        if (cluster.link() == null && cluster.peer().link() == null && cluster.image.plainWriter()) {
+            String url = World.FIRST_WITNESS;
+            NameFilter all = NameFilter.ALL;
+            List<String> peer = List.of("peer");
+            send(cluster, new Operator.CreateLink(LINK, peer, peer, url, url, all, all, all, List.of(), false));
         }
     }
 

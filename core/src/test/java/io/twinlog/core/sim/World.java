@@ -55,11 +55,24 @@ final class World {
         List.of(FIRST_WITNESS, SECOND_WITNESS).forEach(url -> witnesses.put(url, new SimWitness(this, url)));
     }
 
-    Promises run() {
+    /** A world without faults, where east writes and west is promotable. */
+    static World atRest() {
+        World world = new World(0, Weakening.NONE, null);
+        world.calm = true;
+        world.begin();
+        world.clock.runFor(10_000);
+        return world;
+    }
+
+    private void begin() {
         east.start();
         west.start();
         heartbeats();
-        operator.repair(east);
+        operator.create(east);
+    }
+
+    Promises run() {
+        begin();
         operator.start();
         clock.after(pick(0, 5000, 5000), faults::start);
         if (random.nextInt(6) == 0) {

@@ -1,0 +1,29 @@
+package io.twinlog.core.link;
+
+import io.twinlog.core.Refusal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.UUID;
+
+/**
+ * The links that a controller has deleted lately. "There is no link of this name" is true both before a link and after
+ * it, so a compare-and-set alone would let a creation that arrives very late bring a deleted link back.
+ */
+public final class DeletedLinks {
+    private static final int REMEMBERED = 1000;
+
+    private final Deque<UUID> ids = new ArrayDeque<>();
+
+    public void add(Link deleted) {
+        ids.addLast(deleted.spec().id());
+        if (ids.size() > REMEMBERED) {
+            ids.removeFirst();
+        }
+    }
+
+    public void checkIsNew(Link created) {
+        if (ids.contains(created.spec().id())) {
+            throw new Refusal("Link '" + created.name() + "' was deleted meanwhile; create it again.");
+        }
+    }
+}

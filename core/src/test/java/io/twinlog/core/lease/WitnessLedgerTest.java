@@ -1,0 +1,71 @@
+package io.twinlog.core.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.lease.LeaseCalls.AskWitness;
+import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.link.Ticket;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class WitnessLedgerTest {
+    private static final Seat SEAT = new Seat(new UUID(1, 1), 0);
+    private static final Ticket CURRENT = new Ticket(3, 1);
+
+    private final WitnessLedger ledger = new WitnessLedger(UUID::randomUUID);
+
+    @Test
+    void grantsOnlyOnceTheOtherClusterHasIntroducedItselfToThisBoot() {
+        introduce(SEAT, "east");
+        assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
+
+        ledger.tell(new TellWitness(SEAT, "west", CURRENT, false, UUID.randomUUID()));
+        assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
+
+        introduce(SEAT, "west");
+        assertThat(grantsToEast(SEAT, CURRENT)).isTrue();
+    }
+
+    @Test
+    void refusesEveryTicketBelowAFloorThatNeverFalls() {
+        introduce(SEAT, "west");
+        assertThat(grantsToEast(SEAT, new Ticket(3, 0))).isFalse();
+
+        ledger.tell(new TellWitness(SEAT, "west", new Ticket(4, 0), false, null));
+        introduce(SEAT, "west");
+
+        assertThat(grantsToEast(SEAT, new Ticket(3, 9))).isFalse();
+        assertThat(grantsToEast(SEAT, new Ticket(4, 0))).isTrue();
+    }
+
+    @Test
+    void anIntroductionDoesNotCountForALaterChoiceOfWitness() {
+        introduce(SEAT, "west");
+
+        assertThat(grantsToEast(new Seat(SEAT.link(), 1), CURRENT)).isFalse();
+    }
+
+    @Test
+    void aLinkThatWasCrowdedOutIsAsIfTheWitnessHadRestarted() {
+        UUID boot = introduce(SEAT, "west").boot();
+        for (int i = 0; i < WitnessLedger.MAX_SEATS; i++) {
+            introduce(new Seat(new UUID(2, i), 0), "other");
+        }
+
+        ledger.tell(new TellWitness(SEAT, "west", CURRENT, false, boot));
+
+        assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
+    }
+
+    private Standing introduce(Seat seat, String cluster) {
+        UUID boot = ledger.tell(new TellWitness(seat, cluster, CURRENT, false, null))
+                .boot();
+        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot));
+    }
+
+    private boolean grantsToEast(Seat seat, Ticket ticket) {
+        return ledger.ask(new AskWitness(seat, "west", ticket)).granted();
+    }
+}

@@ -1,0 +1,82 @@
+package io.twinlog.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.lease.LeaseRules;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport.Kind;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Single stories in the simulated world, where time is exact. The line has a round trip of up to 60 ms. */
+class ScenarioTest {
+    private final World world = World.atRest();
+
+    @Test
+    void aSwitchoverThatLosesItsDriverReopensSoonAfterItsTimeout() {
+        order(world.west, Kind.SWITCHOVER, 1000);
+        runUntil(() -> world.east.link().phase() == Phase.DRAINING);
+        world.clock.runFor(45);
+
+        // Its controller goes on taking it for the driver.
+        world.east.unnoticed = true;
+        world.east.brokers.get(0).killed = true;
+        world.clock.runFor(2600);
+
+        assertThat(world.east.link().phase()).isEqualTo(Phase.WRITING);
+        assertThat(world.east.brokers.get(1).acceptsWrites()).isTrue();
+    }
+
+    @Test
+    void aFailoverOpensOneLeaseAfterItsOrderWithTheLeasesAlreadyInHand() {
+        world.faults.kill(world.east);
+
+        long millis = timeUntilOpen(Kind.FAILOVER);
+
+        assertThat(millis).isBetween(LeaseRules.LEASE.toMillis(), LeaseRules.WAIT.toMillis() + 400);
+        assertThat(world.west.brokers)
+                .allMatch(broker ->
+                        broker.acceptsWrites() == broker.view.link().phase().takesWrites());
+    }
+
+    @Test
+    void aSwitchoverWaitsForNoTimer() {
+        assertThat(timeUntilOpen(Kind.SWITCHOVER)).isLessThan(1000);
+    }
+
+    @Test
+    void aLeaderlessPartitionHoldsUpNoOtherAndOpensLaterWithItsCutInTheHistory() {
+        world.steps.leaderlessUntil = world.clock.millis() + 20_000;
+        world.faults.kill(world.east);
+
+        assertThat(timeUntilOpen(Kind.FAILOVER)).isLessThan(5000);
+        assertThat(world.promises.cuts(world.west.image).pending()).hasSize(1);
+        world.clock.runFor(20_000);
+
+        assertThat(world.promises.cuts(world.west.image).pending()).isEmpty();
+        assertThat(world.west.history.values())
+                .filteredOn(event -> event.kind().equals("failover"))
+                .singleElement()
+                .satisfies(event -> assertThat(event.report().partitions()).hasSize(SimBroker.TOPIC.partitions()));
+    }
+
+    private long timeUntilOpen(Kind kind) {
+        long start = world.clock.millis();
+        order(world.west, kind, 30_000);
+        runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::acceptsWrites));
+        return world.clock.millis() - start;
+    }
+
+    private void order(SimCluster cluster, Kind kind, long timeoutMs) {
+        world.network.enter(
+                cluster, new Operator.StartFlip(null, kind, false, timeoutMs, false), (answer, failure) -> {});
+    }
+
+    private void runUntil(BooleanSupplier condition) {
+        for (int millis = 0; millis < 60_000 && !condition.getAsBoolean(); millis++) {
+            world.clock.runFor(1);
+        }
+        assertThat(condition.getAsBoolean()).isTrue();
+    }
+}

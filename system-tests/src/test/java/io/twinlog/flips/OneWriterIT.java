@@ -1,0 +1,153 @@
+package io.twinlog.flips;
+
+import static io.twinlog.flips.Writes.soon;
+import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.lab.sandbox.CommandRun;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The lease on real processes. Each case leaves a writer and a promotable standby, whichever way round. */
+class OneWriterIT {
+    private static final String TOPIC = "orders";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path dir;
+
+    private static Sandbox sandbox;
+    private String writer;
+    private String standby;
+
+    @BeforeAll
+    static void start() {
+        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined());
+        on(Sandbox.EAST).createTopic(1, 1);
+    }
+
+    @AfterAll
+    static void stop() {
+        sandbox.close();
+    }
+
+    @BeforeEach
+    void findRoles() {
+        writer = role(Sandbox.EAST).equals("writer") ? Sandbox.EAST : Sandbox.WEST;
+        standby = Sandbox.other(writer);
+        on(writer).awaitAccepted();
+        sandbox.awaitPromotable(standby);
+        soon().until(() -> sandbox.run(standby, "verify").exitCode() == 0
+                && sandbox.run(standby, "check").exitCode() == 0);
+    }
+
+    @Test
+    void anIsolatedWriterStopsBeforeTheStandbyStartsAndStaysStoppedWhenRestarted() {
+        try (KafkaProducer<String, String> old = on(writer).producer();
+                KafkaProducer<String, String> next = on(standby).producer()) {
+            soon().until(() -> on(writer).attempt(old) != Writes.REFUSED);
+            sandbox.isolate(writer);
+            AtomicLong lastOld = new AtomicLong(on(writer).attempt(old));
+            CompletableFuture<JsonNode> failover =
+                    CompletableFuture.supplyAsync(() -> sandbox.twinlog(standby, "failover"));
+            soon().until(() -> {
+                boolean opened = on(standby).attempt(next) != Writes.REFUSED;
+                long offset = on(writer).attempt(old);
+                assertThat(opened && offset != Writes.REFUSED)
+                        .as("both clusters accept writes")
+                        .isFalse();
+                lastOld.accumulateAndGet(offset, Math::max);
+                return opened;
+            });
+            long cut = failover.join().at("/partitions/0/cut_offset").asLong();
+
+            sandbox.kill(writer);
+            sandbox.start(writer);
+            on(writer).assertStaysRefused();
+            sandbox.heal(writer);
+            soon().until(() -> role(writer).equals("fenced"));
+            JsonNode suffix = sandbox.twinlog(writer, "rejoin").at("/partitions/0");
+
+            assertThat(suffix.path("suffix_start").asLong()).isEqualTo(cut);
+            assertThat(suffix.path("suffix_end").asLong())
+                    .isGreaterThan(lastOld.get())
+                    .isGreaterThan(cut);
+        }
+    }
+
+    @Test
+    void eitherTheWitnessOrTheStandbyKeepsTheWriterWriting() {
+        sandbox.kill(WITNESS);
+        on(writer).assertLeaseIsRenewed();
+        CommandRun failover = sandbox.run(standby, "failover");
+        CommandRun vouched = sandbox.run(standby, "failover", "--vouch-peer-dead");
+        sandbox.start(WITNESS);
+        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+        sandbox.isolate(standby);
+        on(writer).assertLeaseIsRenewed();
+        sandbox.heal(standby);
+
+        assertThat(failover.stderr()).contains("the witness does not answer", "--vouch-peer-dead");
+        assertThat(vouched.stderr()).contains("the writer answers");
+        assertThat(role(standby)).isEqualTo("standby");
+    }
+
+    @Test
+    void aWriterThatLostBothStopsUntilTheOperatorVouches() {
+        CommandRun whileAlive = sandbox.run(writer, "continue-alone", "--vouch-peer-dead");
+        sandbox.isolate(standby);
+        sandbox.kill(WITNESS);
+        on(writer).awaitRefused();
+        // A witness that has restarted cannot know whether it had sealed.
+        sandbox.start(WITNESS);
+        on(writer).assertStaysRefused();
+
+        sandbox.twinlog(writer, "continue-alone", "--vouch-peer-dead");
+
+        on(writer).awaitAccepted();
+        assertThat(whileAlive.stderr()).contains("answers");
+        assertThat(sandbox.twinlog(writer, "history").toString()).contains("vouched that the standby was dead");
+        sandbox.heal(standby);
+        soon().until(() -> sandbox.run(writer, "check").exitCode() == 0);
+    }
+
+    @Test
+    void aStandbyThatLostBothFailsOverOnTheOperatorsWordAndAllOfItSurvivesARestart() {
+        sandbox.kill(writer);
+        sandbox.kill(WITNESS);
+
+        JsonNode report = sandbox.twinlog(standby, "failover", "--vouch-peer-dead");
+
+        assertThat(report.path("vouched").asBoolean()).isTrue();
+        long first = on(standby).awaitAccepted();
+        assertThat(first).isEqualTo(report.at("/partitions/0/cut_offset").asLong());
+
+        sandbox.kill(standby);
+        List<String> everything = List.of(WITNESS, writer, standby);
+        everything.forEach(sandbox::launch);
+        everything.forEach(sandbox::start);
+
+        on(writer).assertStaysRefused();
+        assertThat(on(standby).awaitAccepted()).isGreaterThan(first);
+        assertThat(sandbox.twinlog(writer, "rejoin").path("generation")).isEqualTo(report.path("generation"));
+    }
+
+    private static Writes on(String cluster) {
+        return new Writes(sandbox, cluster, TOPIC);
+    }
+
+    private static String role(String cluster) {
+        return sandbox.twinlog(cluster, "status").path("role").asText();
+    }
+}
