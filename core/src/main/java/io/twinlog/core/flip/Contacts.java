@@ -55,6 +55,7 @@ final class Contacts {
     private boolean peerLacksLink;
     private @Nullable Standing standing;
     private @Nullable Long witnessesDifferSince;
+    private boolean witnessesDiffer;
 
     Contacts(Site site, Runnable onNews) {
         this.site = site;
@@ -91,9 +92,9 @@ final class Contacts {
         return witnessLine.answers() && standing != null ? standing.boot() : null;
     }
 
-    /** Whether the clusters reach two different witnesses, for longer than a restart of one would explain. */
+    /** Whether the clusters were seen to reach two witnesses, for longer than a restart of one would explain. */
     boolean witnessesDiffer() {
-        return witnessesDifferSince != null && site.loop.nanos() - witnessesDifferSince > RECENT.toNanos();
+        return witnessesDiffer;
     }
 
     private void compareWitnesses(@Nullable UUID peersBoot) {
@@ -103,6 +104,7 @@ final class Contacts {
         } else if (witnessesDifferSince == null) {
             witnessesDifferSince = site.loop.nanos();
         }
+        witnessesDiffer = witnessesDifferSince != null && site.loop.nanos() - witnessesDifferSince > RECENT.toNanos();
     }
 
     void hear(@Nullable Link news) {

@@ -61,6 +61,17 @@ class ScenarioTest {
                 .satisfies(event -> assertThat(event.report().partitions()).hasSize(SimBroker.TOPIC.partitions()));
     }
 
+    @Test
+    void aWitnessThatRestartsJustAsTheWriterDiesIsNotTakenForASecondOne() {
+        world.network.cut("east", World.FIRST_WITNESS, 60_000);
+        world.witnesses.get(World.FIRST_WITNESS).restart(0);
+        world.clock.runFor(2000);
+        world.faults.kill(world.east);
+        world.clock.runFor(10_000);
+
+        assertThat(timeUntilOpen(Kind.FAILOVER)).isLessThan(5000);
+    }
+
     private long timeUntilOpen(Kind kind) {
         long start = world.clock.millis();
         order(world.west, kind, 30_000);

@@ -37,6 +37,10 @@ final class SimNetwork {
         cutUntil.computeIfAbsent(fromSite, site -> new HashMap<>()).put(toSite, world.clock.millis() + millis);
     }
 
+    void heal() {
+        cutUntil.clear();
+    }
+
     Network from(SimBroker caller) {
         return new Network() {
             @Override
@@ -143,7 +147,7 @@ final class SimNetwork {
     }
 
     private void between(String fromSite, String toSite, Runnable arrive) {
-        if (world.calm || cutUntil.getOrDefault(fromSite, Map.of()).getOrDefault(toSite, 0L) <= world.clock.millis()) {
+        if (cutUntil.getOrDefault(fromSite, Map.of()).getOrDefault(toSite, 0L) <= world.clock.millis()) {
             carry(30, lateShare, arrive);
         }
     }

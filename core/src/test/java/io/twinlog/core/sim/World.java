@@ -92,6 +92,7 @@ final class World {
     private void heal() {
         note(() -> "the storm ends");
         calm = true;
+        network.heal();
         operator.mourned = null;
         faults.revive(east);
         faults.revive(west);
