@@ -100,21 +100,35 @@ class WholeTransactionsIT {
 
     @Test
     @Order(2)
-    void anOfflinePartitionThatNoTransactionUsesHoldsUpNothing() throws Exception {
-        Crash.createTopic(sandbox, EAST, new NewTopic("busy", 6, (short) 3));
+    void anOfflinePartitionHoldsBackOnlyTheTransactionsThatDependOnIt() throws Exception {
+        // It is also the driver and a coordinator, so nothing that it knew can be relied on.
         Node doomed = sandbox.east().brokers().get(0);
-        Crash.createTopic(sandbox, EAST, new NewTopic("fragile", Map.of(0, List.of(doomed.id()))));
+        List<Integer> safe = List.of(sandbox.east().brokers().get(1).id());
+        Crash.createTopic(sandbox, EAST, new NewTopic("busy", 6, (short) 3));
+        Crash.createTopic(sandbox, EAST, new NewTopic("fragile", Map.of(0, List.of(doomed.id()), 1, safe)));
         try (Transfers transfers = new Transfers(sandbox, EAST, "busy", 6, 4);
-                Reader standby = new Reader(sandbox, WEST, "busy", READ_COMMITTED)) {
-            transfers.awaitMore(20);
-
-            // It is also the driver and a coordinator, so nothing that it knew can be relied on.
+                Reader busy = new Reader(sandbox, WEST, "busy", READ_COMMITTED);
+                Reader fragile = new Reader(sandbox, WEST, "fragile", READ_COMMITTED);
+                KafkaProducer<String, String> producer = Transfers.producer(sandbox, EAST, "stuck")) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("fragile", 0, "stuck", "debit"));
+            producer.send(new ProducerRecord<>("fragile", 1, "stuck", "credit"));
+            producer.sendOffsetsToTransaction(Map.of(new TopicPartition("linked", 0), new OffsetAndMetadata(2)), group());
+            producer.flush();
             sandbox.kill(doomed.name());
+            producer.commitTransaction();
             transfers.awaitMore(200);
 
-            standby.await(transfers.acknowledged());
-        } finally {
+            busy.await(transfers.acknowledged());
+
+            assertThat(fragile.toEnd().seen()).isEmpty();
+            assertThat(standbyOffset()).isEqualTo(1);
+            Await.until(LIMIT, () -> sandbox.twinlog(WEST, "status").path("problems").toString().contains("fragile-0"), () -> "The status does not name the partition.");
+
             sandbox.start(doomed.name());
+
+            Await.until(LIMIT, () -> fragile.toEnd().seen().contains("stuck") && standbyOffset() == 2, () -> "The commit never followed.");
         }
     }
 
@@ -206,6 +220,13 @@ class WholeTransactionsIT {
                                     .get(new TopicPartition(
                                             topic, cut.path("partition").asInt())))
                             .isLessThanOrEqualTo(cut.path("cut_offset").asLong()));
+        }
+    }
+
+    private long standbyOffset() {
+        try (Admin admin = admin(WEST)) {
+            return admin.listConsumerGroupOffsets(group().groupId()).partitionsToOffsetAndMetadata().toCompletionStage().toCompletableFuture().join()
+                    .getOrDefault(new TopicPartition("linked", 0), new OffsetAndMetadata(0)).offset();
         }
     }
 

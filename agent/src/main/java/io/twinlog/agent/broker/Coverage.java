@@ -11,4 +11,13 @@ public interface Coverage {
 
     /** Whether a batch lies below the point. A shadow's partition is named with {@code Shadow.pointId()}. */
     boolean covers(Link link, PartitionId partition, long offset, int leaderEpoch);
+
+    /**
+     * Whether a producer's commit at this place in a shadow survives. The point may have moved past it for other
+     * producers, while it waits for a partition that is stuck or slow.
+     */
+    boolean coversCommit(Link link, PartitionId shadow, long producerId, long offset, int leaderEpoch);
+
+    /** Whether every producer's commits up to this place in a shadow survive. */
+    boolean coversEveryCommit(Link link, PartitionId shadow, long offset, int leaderEpoch);
 }

@@ -50,7 +50,8 @@ final class ShadowReader {
     boolean read(Link link, Duration wait) {
         LogTail.Chunk chunk = tail.next(reachedEnd ? wait : Duration.ZERO);
         chunk.batches().forEach(this::apply);
-        ledger.release(marker -> covers(link, marker));
+        Coverage coverage = broker.service(Coverage.class);
+        ledger.release(marker -> covers(link, marker), (producerId, marker) -> coverage.coversCommit(link, inPoint, producerId, marker.offset(), marker.leaderEpoch()));
         if (chunk.restarted() || ledger.isOutdated()) {
             tail = fromStart.get();
             ledger = new GroupLedger<>();

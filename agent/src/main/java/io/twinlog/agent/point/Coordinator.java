@@ -74,6 +74,10 @@ final class Coordinator {
                 : null;
     }
 
+    int logOf(TransactionMetadata transaction) {
+        return manager.partitionFor(transaction.transactionalId());
+    }
+
     /** Tests each transaction under its own lock. */
     boolean any(Predicate<TransactionMetadata> test) {
         List<TxnMetadataCacheEntry> logs = steadily(() -> List.copyOf(

@@ -1,5 +1,9 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.point.MarkerGate;
+import java.util.ArrayList;
+import java.util.Collection;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -12,6 +16,7 @@ import io.twinlog.core.point.CompletedCommits;
 import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.Marks;
+import io.twinlog.core.point.PointCalls.Commit;
 import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.HoldCommits;
 import io.twinlog.core.point.PointCalls.Led;
@@ -39,9 +44,6 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** A transaction coordinator's part in rounds and switchovers. */
 final class CoordinatorCalls {
-    /** A commit that takes longer is stuck, and rounds are dropped until it lands. */
-    private static final Duration LANDING_LIMIT = Duration.ofMillis(750);
-
     private static final Duration FINAL_LANDING_LIMIT = Duration.ofSeconds(2);
 
     private final Broker broker;
@@ -64,8 +66,7 @@ final class CoordinatorCalls {
     private Commits survey(SurveyCommits call) throws InterruptedException, ExecutionException {
         Link link = broker.awaitLink(call.link());
         requireLoaded(call.logs(), Duration.ZERO);
-        awaitLanding(link, false, LANDING_LIMIT);
-        return commits(link, call.logs());
+        return commits(link, call.logs(), awaitLanding(link, false));
     }
 
     private Commits hold(HoldCommits call) throws InterruptedException, ExecutionException {
@@ -75,8 +76,11 @@ final class CoordinatorCalls {
             finishDecided(link);
         }
         markers.gate().hold(call.round(), link.spec().id(), call.last() ? Round.FINAL_HOLD_LIMIT : Round.HOLD_LIMIT);
-        awaitLanding(link, call.last(), call.last() ? FINAL_LANDING_LIMIT : LANDING_LIMIT);
-        return commits(link, call.logs());
+        List<Markers.Decided> stuck = awaitLanding(link, call.last());
+        if (call.last() && !stuck.isEmpty()) {
+            throw stuck(link);
+        }
+        return commits(link, call.logs(), stuck);
     }
 
     private Released release(ReleaseCommits call) {
@@ -119,13 +123,11 @@ final class CoordinatorCalls {
         }
     }
 
-    private void awaitLanding(Link link, boolean abortsToo, Duration limit)
-            throws InterruptedException, ExecutionException {
-        try {
-            markers.gate().landing(link.spec().id(), abortsToo).get(limit.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException e) {
-            throw stuck(link);
-        }
+    /** Returns those that are stuck. */
+    private List<Markers.Decided> awaitLanding(Link link, boolean abortsToo) throws InterruptedException, ExecutionException {
+        MarkerGate.Landing<Markers.Decided> landing = markers.gate().landing(link.spec().id(), abortsToo);
+        landing.expected().completeOnTimeout(null, MarkerGate.STUCK_AFTER.toNanos(), TimeUnit.NANOSECONDS).get();
+        return landing.stillInFlight();
     }
 
     private NoAnswer stuck(Link link) {
@@ -142,10 +144,10 @@ final class CoordinatorCalls {
                 .orElseGet(() -> new NoAnswer("commits are slow on broker " + broker.brokerId()));
     }
 
-    private Commits commits(Link link, List<Led> logs) {
+    private Commits commits(Link link, List<Led> logs, List<Markers.Decided> stuck) {
         ImageLayout layout = new ImageLayout(broker.view(), link);
         Map<PartitionId, Mark> marks = new HashMap<>();
-        Map<String, Set<Integer>> written = new HashMap<>();
+        List<Commit> completed = new ArrayList<>();
         boolean known = true;
         for (Led led : logs) {
             LedLog log = LedLog.require(broker, layout, led);
@@ -156,11 +158,21 @@ final class CoordinatorCalls {
             marks.put(led.partition(), mark);
             Mark since = led.since();
             if (known && since != null) {
-                known = CompletedCommits.collect(
-                        new CommitRecords(log.log()), Logs.uncoveredFrom(log.log(), since), mark.offset(), written);
+                List<Commit> found = CompletedCommits.between(new CommitRecords(log.log()), Logs.uncoveredFrom(log.log(), since), mark.offset());
+                known = found != null;
+                completed.addAll(found == null ? List.of() : found);
             }
         }
-        return new Commits(new Marks(marks), known ? written : null);
+        return new Commits(new Marks(marks), known ? completed : null, stuck.stream().map(this::describe).toList());
+    }
+
+    private Commit describe(Markers.Decided decided) {
+        int log = coordinator.logOf(decided.transaction());
+        return new Commit(log, decided.producerId(), decided.completion().producerId(), byTopic(decided.partitions()));
+    }
+
+    private static Map<String, List<Integer>> byTopic(Collection<TopicPartition> partitions) {
+        return partitions.stream().collect(Collectors.groupingBy(TopicPartition::topic, Collectors.mapping(TopicPartition::partition, Collectors.toList())));
     }
 
     private record CommitRecords(UnifiedLog log) implements CompletedCommits.Log {
@@ -174,20 +186,16 @@ final class CoordinatorCalls {
             return Logs.readShort(log, from, to, batch -> batch.forEach(record -> tell(reader, record)));
         }
 
-        private static void tell(CompletedCommits reader, Record record) {
-            if (!record.hasKey()
-                    || !(TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord entry)) {
+        private void tell(CompletedCommits reader, Record record) {
+            if (!record.hasKey() || !(TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord entry)) {
                 return;
             }
-            if (entry.metadata().state() == TransactionState.PREPARE_COMMIT) {
-                reader.prepared(
-                        entry.transactionId(),
-                        entry.metadata().topicPartitions().stream()
-                                .collect(Collectors.groupingBy(
-                                        TopicPartition::topic,
-                                        Collectors.mapping(TopicPartition::partition, Collectors.toList()))));
-            } else if (entry.metadata().state() == TransactionState.COMPLETE_COMMIT) {
-                reader.completed(record.offset(), entry.transactionId());
+            TransactionMetadata transaction = entry.metadata();
+            long producerId = transaction.producerId();
+            if (transaction.state() == TransactionState.PREPARE_COMMIT) {
+                reader.prepared(entry.transactionId(), new Commit(log.topicPartition().partition(), producerId, producerId, byTopic(transaction.topicPartitions())));
+            } else if (transaction.state() == TransactionState.COMPLETE_COMMIT) {
+                reader.completed(record.offset(), entry.transactionId(), producerId);
             }
         }
     }

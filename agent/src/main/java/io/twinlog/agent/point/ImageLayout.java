@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;

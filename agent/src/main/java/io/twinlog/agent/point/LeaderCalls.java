@@ -1,5 +1,7 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.point.PointCalls.Input;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
@@ -79,29 +81,28 @@ final class LeaderCalls {
     private Inputs inputs(ListInputs call) throws InterruptedException {
         Link link = broker.awaitLink(call.link());
         ImageLayout layout = new ImageLayout(broker.view(), link);
-        Map<String, Map<Integer, Long>> offsets = new HashMap<>();
+        Map<Input, Long> offsets = new HashMap<>();
         for (Led led : call.logs()) {
             UnifiedLog log = LedLog.require(broker, layout, led).log();
             long from = Logs.uncoveredFrom(log, Objects.requireNonNull(led.since()));
             boolean read = Logs.readShort(log, from, log.highWatermark(), batch -> {
                 if (batch.isTransactional() && !batch.isControlBatch()) {
-                    batch.forEach(record -> addInput(offsets, record));
+                    batch.forEach(record -> addInput(offsets, led.partition().index(), batch.producerId(), record));
                 }
             });
             if (!read) {
                 return new Inputs(null);
             }
         }
-        return new Inputs(offsets);
+        return new Inputs(offsets.entrySet().stream().map(read -> read.getKey().at(read.getValue())).toList());
     }
 
-    private void addInput(Map<String, Map<Integer, Long>> offsets, Record record) {
+    private void addInput(Map<Input, Long> offsets, int log, long producerId, Record record) {
         CoordinatorRecord entry = offsetRecords.deserialize(record.key(), record.value());
         if (entry.key() instanceof OffsetCommitKey key
                 && entry.value() != null
                 && entry.value().message() instanceof OffsetCommitValue value) {
-            offsets.computeIfAbsent(key.topic(), topic -> new HashMap<>())
-                    .merge(key.partition(), value.offset(), Math::max);
+            offsets.merge(new Input(log, producerId, key.topic(), key.partition(), 0), value.offset(), Math::max);
         }
     }
 

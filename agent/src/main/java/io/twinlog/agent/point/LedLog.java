@@ -29,18 +29,19 @@ record LedLog(Partition partition, UnifiedLog log) {
         return log;
     }
 
-    /**
-     * Marks the high watermark, which the standby can reach even if the log's tail is never replicated. Null while a
-     * new leader's is below the start of its epoch, since it may then be below markers that were acknowledged.
-     */
+    /** A new leader's high watermark may be below what was acknowledged, until it reaches the start of its epoch. */
+    boolean isSettled() {
+        return partition.leaderEpochStartOffsetOpt().exists(start -> log.highWatermark() >= (Long) start);
+    }
+
+    /** Marks the high watermark, which the standby can reach even if the log's tail is never replicated. */
     @Nullable
     Mark mark() {
-        long stable = log.lastStableOffset();
-        long offset = log.highWatermark();
-        scala.Option<Object> epochStart = partition.leaderEpochStartOffsetOpt();
-        if (epochStart.isEmpty() || offset < (Long) epochStart.get()) {
+        if (!isSettled()) {
             return null;
         }
+        long stable = log.lastStableOffset();
+        long offset = log.highWatermark();
         if (offset == 0) {
             return Mark.START;
         }

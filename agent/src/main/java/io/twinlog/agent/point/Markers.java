@@ -1,5 +1,8 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.link.Shadow;
+import kafka.cluster.Partition;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -34,11 +37,16 @@ final class Markers {
             int coordinatorEpoch,
             TransactionResult result,
             TransactionMetadata transaction,
-            TxnTransitMetadata completion) {}
+            TxnTransitMetadata completion, long producerId, List<TopicPartition> partitions) {
+        /** Copies what Kafka changes as the markers land. */
+        static Decided of(TransactionMarkerChannelManager channel, int coordinatorEpoch, TransactionResult result, TransactionMetadata transaction, TxnTransitMetadata completion) {
+            return transaction.inLock(() -> new Decided(channel, coordinatorEpoch, result, transaction, completion, transaction.producerId(), List.copyOf(transaction.topicPartitions())));
+        }
+    }
 
     private final Broker broker;
     private final Coordinator coordinator;
-    private final MarkerGate<Decided> gate = new MarkerGate<>(System::nanoTime, this::passage);
+    private final MarkerGate<Decided> gate = new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated);
     private final Map<UUID, LinkVersion> finalPoints = new ConcurrentHashMap<>();
     private final ThreadLocal<Boolean> sending = ThreadLocal.withInitial(() -> false);
 
@@ -74,7 +82,7 @@ final class Markers {
             return false;
         }
         TransactionMetadata transaction = decided.transaction();
-        Set<UUID> links = transaction.inLock(() -> Coordinator.linksOf(view, transaction.topicPartitions()));
+        Set<UUID> links = Coordinator.linksOf(view, decided.partitions());
         if (links.isEmpty()) {
             return false;
         }
@@ -118,6 +126,11 @@ final class Markers {
             }
         }
         return Passage.ALL;
+    }
+
+    private boolean isReplicated(Decided decided) {
+        scala.Option<Partition> log = broker.server().replicaManager().onlinePartition(new TopicPartition(Shadow.TRANSACTIONS.sourceTopic(), coordinator.logOf(decided.transaction())));
+        return log.isDefined() && log.get().leaderLogIfLocal().exists(local -> new LedLog(log.get(), local).isSettled());
     }
 
     /** False once the transaction has completed, or has been loaded anew here or elsewhere. */

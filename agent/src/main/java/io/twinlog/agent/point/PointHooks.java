@@ -45,7 +45,7 @@ public final class PointHooks {
         Parts now = parts;
         return now != null
                 && now.markers()
-                        .takeOver(new Markers.Decided(channel, coordinatorEpoch, result, transaction, completion));
+                        .takeOver(Markers.Decided.of(channel, coordinatorEpoch, result, transaction, completion));
     }
 
     public static void transitioned(TransactionMetadata transaction) {

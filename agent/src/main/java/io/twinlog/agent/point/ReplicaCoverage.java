@@ -68,6 +68,16 @@ final class ReplicaCoverage implements Coverage {
         return mark(link, partition).covers(offset, leaderEpoch);
     }
 
+    @Override
+    public boolean coversCommit(Link link, PartitionId shadow, long producerId, long offset, int leaderEpoch) {
+        return WITHOUT_POINT || point(link).markOfLane(shadow, producerId).covers(offset, leaderEpoch);
+    }
+
+    @Override
+    public boolean coversEveryCommit(Link link, PartitionId shadow, long offset, int leaderEpoch) {
+        return WITHOUT_POINT || point(link).markOfAllLanes(shadow).covers(offset, leaderEpoch);
+    }
+
     /** The link's point as the broker's latest view has it. */
     StoredPoint point(Link link) {
         Points now = points;
@@ -152,7 +162,7 @@ final class ReplicaCoverage implements Coverage {
     private Mark mark(Link link, PartitionId partition) {
         StoredPoint point = point(link);
         Mark mark = point.mark(partition);
-        if (WITHOUT_POINT || (mark == null && point.isUnprotected(partition))) {
+        if (WITHOUT_POINT && !Layout.isLog(partition)) {
             return EVERYTHING;
         }
         if (!link.phase().writerSide() && point.generation() != link.generation() && !Layout.isLog(partition)) {

@@ -110,7 +110,7 @@ final class StandbyPoints {
     private static String obstacle(PointFollower follower) {
         PointFollower.Progress progress = follower.progress();
         if (!progress.waitingFor().isEmpty()) {
-            return "the standby is behind on " + follower.describe(progress.waitingFor());
+            return "it waits for " + follower.describe(progress.waitingFor());
         }
         return Objects.requireNonNullElse(progress.lastError(), "the standby is catching up");
     }
@@ -136,22 +136,21 @@ final class StandbyPoints {
 
     private void reportAge(PointFollower follower, Health.Report report) {
         PointFollower.Progress progress = follower.progress();
-        Long at = progress.storedAtNanos();
-        Long ageMs = at == null ? null : TimeUnit.NANOSECONDS.toMillis(loop.nanos() - at);
-        report.syncs().add(new SyncHealth("recovery_point", ageMs, progress.lastError()));
-        if (ageMs != null) {
-            report.figures().put("recovery_point_age_ms", ageMs);
+        Duration age = progress.age();
+        Duration restAge = progress.restAge();
+        report.syncs().add(new SyncHealth("recovery_point", restAge == null ? null : restAge.toMillis(), progress.lastError()));
+        if (age != null && restAge != null) {
+            report.figures().put("recovery_point_age_ms", age.toMillis());
+            report.figures().put("recovery_point_rest_age_ms", restAge.toMillis());
+            report.figures().put("held_back_partitions", (long) progress.heldBack().size());
             report.figures().put("commit_hold_ms", progress.heldMs());
         }
-        if (ageMs == null
-                ? progress.lastError() != null || !progress.waitingFor().isEmpty()
-                : ageMs > STALE_MS) {
-            report.problems()
-                    .add(new Problem(
-                            "recovery_point_stalled",
-                            false,
-                            "The recovery point is not advancing: " + obstacle(follower) + ".",
-                            "Repair that; until then a failover aborts the transactions that have committed since."));
+        boolean stalled = restAge == null ? progress.lastError() != null || !progress.waitingFor().isEmpty() : restAge.toMillis() > STALE_MS;
+        if (stalled || (age != null && age.toMillis() > STALE_MS)) {
+            String where = stalled ? "" : " in " + follower.describe(progress.heldBack());
+            report.problems().add(new Problem(stalled ? "recovery_point_stalled" : "commits_held_back", false,
+                    "The recovery point is not advancing" + where + ": " + obstacle(follower) + ".",
+                    "Repair that; until then a failover aborts the transactions that have committed there since."));
         }
     }
 
@@ -172,7 +171,7 @@ final class StandbyPoints {
                             "unprotected_topics",
                             false,
                             topics.size() + " topics, such as " + topics.get(0)
-                                    + ", have yet to join the recovery point, so a failover may not keep their transactions whole.",
+                                    + ", have yet to join the recovery point, so a failover would cut them at their first transaction.",
                             "Wait for them to catch up."));
         }
     }

@@ -9,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +32,17 @@ public final class GroupLedger<R> {
     private record Written(Commit commit, long logOffset, boolean transactional) {}
 
     /** @param marker the marker's own offset and epoch */
-    private record Decided(Position marker, Map<Key, Written> offsets) {}
+    private record Decided(long producerId, Position marker, Map<Key, Written> offsets) {}
 
     private final Map<String, Map<Slot, Written>> offsets = new HashMap<>();
     private final Map<String, Map<Object, R>> membership = new HashMap<>();
     private final Map<Long, Map<Key, Written>> open = new HashMap<>();
     private final Deque<Decided> decided = new ArrayDeque<>();
+    /** By producer, those that the point has moved past without covering them. */
+    private final Map<Long, Deque<Decided>> heldBack = new HashMap<>();
+
+    private final Set<Long> overflowedProducers = new HashSet<>();
+    private int heldBackCount;
     private Set<String> changed = new HashSet<>();
     private boolean overflowed;
 
@@ -53,7 +60,7 @@ public final class GroupLedger<R> {
         if (written != null && committed) {
             overflowed |= decided.size() >= MAX_DECIDED;
             if (!overflowed) {
-                decided.add(new Decided(marker, written));
+                decided.add(new Decided(producerId, marker, written));
             }
         }
     }
@@ -62,7 +69,7 @@ public final class GroupLedger<R> {
     public void delete(String group, Slot slot) {
         Key key = new Key(group, slot);
         open.values().forEach(written -> written.remove(key));
-        decided.forEach(transaction -> transaction.offsets().remove(key));
+        waiting().forEach(transaction -> transaction.offsets().remove(key));
         remove(offsets, group, slot);
         changed.add(group);
     }
@@ -75,10 +82,30 @@ public final class GroupLedger<R> {
         }
     }
 
-    /** Lets the decided transactions count, up to the first whose marker is not covered. */
-    public void release(Predicate<Position> covered) {
+    /**
+     * Lets the decided transactions count, up to the first whose marker is not covered.
+     *
+     * @param survives false for a producer's commits that the point holds back, while it moves on for the others
+     */
+    public void release(Predicate<Position> covered, BiPredicate<Long, Position> survives) {
+        heldBack.forEach((producerId, transactions) -> {
+            while (!transactions.isEmpty() && survives.test(producerId, transactions.peek().marker())) {
+                transactions.remove().offsets().forEach(this::put);
+                heldBackCount--;
+            }
+        });
+        heldBack.values().removeIf(Deque::isEmpty);
         while (!decided.isEmpty() && covered.test(decided.peek().marker())) {
-            decided.remove().offsets().forEach(this::put);
+            Decided transaction = decided.remove();
+            long producerId = transaction.producerId();
+            if (!heldBack.containsKey(producerId) && survives.test(producerId, transaction.marker())) {
+                transaction.offsets().forEach(this::put);
+            } else if (overflowedProducers.contains(producerId) || (heldBackCount >= MAX_DECIDED && heldBack.containsKey(producerId))) {
+                overflowedProducers.add(producerId);
+            } else {
+                heldBack.computeIfAbsent(producerId, id -> new ArrayDeque<>()).add(transaction);
+                heldBackCount++;
+            }
         }
     }
 
@@ -87,7 +114,7 @@ public final class GroupLedger<R> {
      * the point has not even covered those before them.
      */
     public boolean isOutdated() {
-        return overflowed && decided.isEmpty();
+        return (overflowed && decided.isEmpty()) || !heldBack.keySet().containsAll(overflowedProducers);
     }
 
     /** The groups whose offsets have changed since the last call. */
@@ -116,7 +143,7 @@ public final class GroupLedger<R> {
     public Map<String, WriterGroup<R>> copy(Set<String> names) {
         Set<String> inTransaction = new HashSet<>();
         open.values().forEach(written -> written.keySet().forEach(key -> inTransaction.add(key.group())));
-        decided.forEach(each -> each.offsets().keySet().forEach(key -> inTransaction.add(key.group())));
+        waiting().forEach(each -> each.offsets().keySet().forEach(key -> inTransaction.add(key.group())));
         Map<String, WriterGroup<R>> groups = new HashMap<>();
         names.forEach(name -> groups.put(name, copy(name, inTransaction.contains(name))));
         return groups;
@@ -130,6 +157,10 @@ public final class GroupLedger<R> {
                 commits,
                 inTransaction || written.values().stream().anyMatch(Written::transactional),
                 List.copyOf(membership.getOrDefault(group, Map.of()).values()));
+    }
+
+    private Stream<Decided> waiting() {
+        return Stream.concat(decided.stream(), heldBack.values().stream().flatMap(Deque::stream));
     }
 
     private void put(Key key, Written written) {

@@ -1,5 +1,9 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.point.PointCalls.Commit;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Reads from a transaction log which partitions the commits in a stretch of it wrote. The log outlives its
+ * Reads from a transaction log which commits completed in a stretch of it. The log outlives its
  * coordinator, so the answer does too.
  */
 public final class CompletedCommits {
@@ -23,52 +27,50 @@ public final class CompletedCommits {
     }
 
     private final long since;
-    private final Map<String, Map<String, List<Integer>>> prepared = new HashMap<>();
-    private final Map<String, Set<Integer>> written;
+    private final Map<String, Commit> prepared = new HashMap<>();
+    private final List<Commit> completed = new ArrayList<>();
     private boolean unmatched;
 
-    private CompletedCommits(long since, Map<String, Set<Integer>> written) {
+    private CompletedCommits(long since) {
         this.since = since;
-        this.written = written;
     }
 
     /**
-     * Adds the partitions of each commit that completed in the range. Only the record that prepares a commit names
-     * them, and it may lie further back.
+     * The commits that completed in the range. Only the record that prepares a commit names its partitions, and it
+     * may lie further back.
      *
-     * @return false if they cannot be told, because the range is too long or was compacted
+     * @return null if they cannot be told, because the range is too long or was compacted
      */
-    public static boolean collect(Log log, long since, long until, Map<String, Set<Integer>> written) {
+    public static @Nullable List<Commit> between(Log log, long since, long until) {
         if (since >= until) {
-            return true;
+            return List.of();
         }
         for (long back = 0; ; back = Math.max(FIRST_LOOK_BACK, back * LOOK_BACK_GROWTH)) {
-            CompletedCommits reader = new CompletedCommits(since, written);
+            CompletedCommits reader = new CompletedCommits(since);
             long from = Math.max(log.startOffset(), since - back);
-            if (!log.read(from, until, reader)) {
-                return false;
+            if (!log.read(from, until, reader) || (reader.unmatched && from == log.startOffset())) {
+                return null;
             }
-            if (!reader.unmatched || from == log.startOffset()) {
-                return !reader.unmatched;
+            if (!reader.unmatched) {
+                return reader.completed;
             }
         }
     }
 
-    public void prepared(String transactionalId, Map<String, List<Integer>> partitions) {
-        prepared.put(transactionalId, partitions);
+    public void prepared(String transactionalId, Commit commit) {
+        prepared.put(transactionalId, commit);
     }
 
     /** The record may come twice, if its first append timed out. */
-    public void completed(long offset, String transactionalId) {
+    public void completed(long offset, String transactionalId, long producerId) {
         if (offset < since) {
             return;
         }
-        Map<String, List<Integer>> partitions = prepared.get(transactionalId);
-        if (partitions == null) {
+        Commit commit = prepared.get(transactionalId);
+        if (commit == null) {
             unmatched = true;
         } else {
-            partitions.forEach((topic, indexes) ->
-                    written.computeIfAbsent(topic, name -> new HashSet<>()).addAll(indexes));
+            completed.add(new Commit(commit.log(), commit.producerId(), producerId, commit.partitions()));
         }
     }
 }

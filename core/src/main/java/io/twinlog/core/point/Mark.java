@@ -28,6 +28,10 @@ public record Mark(long offset, int leaderEpoch, long stableOffset) {
         return ORDER.compare(this, other) >= 0 ? this : other;
     }
 
+    public boolean isBefore(Mark other) {
+        return ORDER.compare(this, other) < 0;
+    }
+
     public Position position() {
         return new Position(offset, leaderEpoch);
     }

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  * @param <T> what the caller needs to send the markers
  */
 public final class MarkerGate<T> {
+    /** Nobody waits for markers that have been in flight for this long. */
+    public static final Duration STUCK_AFTER = Duration.ofMillis(700);
+
     /** Which markers a link lets through, holds aside. */
     public enum Passage {
         ALL,
@@ -33,17 +36,46 @@ public final class MarkerGate<T> {
      */
     public record Ending<T>(String transactionalId, Set<UUID> links, boolean commit, boolean resumed, T markers) {}
 
-    private record Flight<T>(Ending<T> ending, CompletableFuture<Void> landed) {}
+    /** The endings that were in flight at one moment. */
+    public static final class Landing<T> {
+        private final List<Flight<T>> flights;
+        private final CompletableFuture<Void> expected;
+
+        private Landing(List<Flight<T>> flights, long nowNanos) {
+            this.flights = flights;
+            this.expected = CompletableFuture.allOf(flights.stream()
+                    .filter(flight -> nowNanos - flight.sinceNanos() < STUCK_AFTER.toNanos())
+                    .map(Flight::landed)
+                    .toArray(CompletableFuture[]::new));
+        }
+
+        /** Completes, under the gate's lock, once all have landed that were not stuck already. */
+        public CompletableFuture<Void> expected() {
+            return expected;
+        }
+
+        public List<T> stillInFlight() {
+            return flights.stream().filter(flight -> !flight.landed().isDone()).map(flight -> flight.ending().markers()).toList();
+        }
+    }
+
+    private record Flight<T>(Ending<T> ending, long sinceNanos, CompletableFuture<Void> landed) {}
 
     private record Hold(UUID link, long untilNanos) {}
 
     private final LongSupplier nanos;
     private final Function<UUID, Passage> passages;
+    private final Predicate<T> isReplicated;
     private final Map<String, Ending<T>> waiting = new LinkedHashMap<>();
     private final Map<String, Flight<T>> inFlight = new HashMap<>();
     private final Map<UUID, Hold> holds = new HashMap<>();
 
-    public MarkerGate(LongSupplier nanos, Function<UUID, Passage> passages) {
+    /**
+     * @param isReplicated whether a resumed ending's decision is replicated. A new coordinator loads its whole log, and
+     *     markers sent for a decision that the next election loses would be known to no round.
+     */
+    public MarkerGate(LongSupplier nanos, Function<UUID, Passage> passages, Predicate<T> isReplicated) {
+        this.isReplicated = isReplicated;
         this.nanos = nanos;
         this.passages = passages;
     }
@@ -93,13 +125,10 @@ public final class MarkerGate<T> {
         return hold != null && !hasRunOut(hold);
     }
 
-    /** Completes, under the gate's lock, once those of the link's endings that are now in flight have landed. */
-    public synchronized CompletableFuture<Void> landing(UUID link, boolean abortsToo) {
-        return CompletableFuture.allOf(inFlight.values().stream()
-                .filter(flight -> flight.ending().links().contains(link)
-                        && (abortsToo || flight.ending().commit()))
-                .map(Flight::landed)
-                .toArray(CompletableFuture[]::new));
+    public synchronized Landing<T> landing(UUID link, boolean abortsToo) {
+        return new Landing<>(inFlight.values().stream()
+                .filter(flight -> flight.ending().links().contains(link) && (abortsToo || flight.ending().commit()))
+                .toList(), nanos.getAsLong());
     }
 
     /** What is waiting or in flight. */
@@ -109,7 +138,7 @@ public final class MarkerGate<T> {
     }
 
     private void takeOff(Ending<T> ending) {
-        inFlight.computeIfAbsent(ending.transactionalId(), id -> new Flight<>(ending, new CompletableFuture<>()));
+        inFlight.computeIfAbsent(ending.transactionalId(), id -> new Flight<>(ending, nanos.getAsLong(), new CompletableFuture<>()));
     }
 
     private boolean mayPass(Ending<T> ending) {
@@ -124,7 +153,7 @@ public final class MarkerGate<T> {
                 return false;
             }
         }
-        return true;
+        return !ending.resumed() || isReplicated.test(ending.markers());
     }
 
     private boolean isHeld(UUID link) {

@@ -1,158 +1,272 @@
 package io.twinlog.core.point;
 
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
 import io.twinlog.core.point.PointCalls.Target;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The points that the standby has been given but has yet to replicate up to, oldest first. */
+/**
+ * The points that the standby has been given but has yet to replicate up to, oldest first.
+ *
+ * <p>Normally a point becomes usable as a whole. If some of its bundles are stuck, or slow to arrive, the rest goes
+ * ahead. Those bundles are then <em>deferred</em>, and so is each later one that shares a partition or a producer with
+ * them, or read what they wrote. They follow in order, as they arrive.
+ */
 final class PendingPoints {
-    /** Beyond this many, each new point is merged into the newest. */
+    /** Beyond this many, each new point is merged into the newest. The same goes for the rounds that are deferred. */
     static final int MAX_POINTS = 32;
 
-    /**
-     * What has become usable.
-     *
-     * @param askedAtNanos the point holds every commit that had completed by then; null if only optional marks arrived
-     */
+    /** How long a point waits for all of its bundles. */
+    static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** Each stored piece lists the lanes that are behind. With more than this, the whole point waits. */
+    static final int MAX_LANES = 4096;
+
+    /** @param askedAtNanos when the newest point that went ahead was asked for; null if none did */
     record Usable(Map<PartitionId, Mark> marks, @Nullable Long askedAtNanos) {}
 
     private static final class Point {
         final long firstAskedAtNanos;
         long askedAtNanos;
-        final Map<PartitionId, Mark> marks = new HashMap<>();
-        final Set<PartitionId> required = new HashSet<>();
-        final Set<PartitionId> missing = new HashSet<>();
-        final Map<PartitionId, Position> missingInputs = new HashMap<>();
+        /** The coordinators' logs, without which none of its bundles can be kept. */
+        final List<PendingBundle> logs = new ArrayList<>();
+
+        final List<PendingBundle> bundles = new ArrayList<>();
 
         Point(long askedAtNanos) {
             this.firstAskedAtNanos = askedAtNanos;
         }
-
-        Stream<PartitionId> awaited() {
-            return Stream.concat(missing.stream().filter(required::contains), missingInputs.keySet().stream());
-        }
     }
 
+    private final Deque<List<PendingBundle>> deferred = new ArrayDeque<>();
     private final Deque<Point> points = new ArrayDeque<>();
-    /** Marks that did not hold up their point, and are stored whenever they arrive. */
-    private final Map<PartitionId, Mark> late = new HashMap<>();
+    private final Map<PartitionId, Mark> logs;
+    private long askedAtNanos;
 
-    private final Map<PartitionId, Mark> arrivedLate = new HashMap<>();
+    /** @param logs where in the coordinators' logs the first point starts from */
+    PendingPoints(Map<PartitionId, Mark> logs, long nowNanos) {
+        this.logs = new HashMap<>(logs);
+        this.askedAtNanos = nowNanos;
+    }
 
-    void add(PointDelta delta, long askedAtNanos) {
-        if (points.size() < MAX_POINTS) {
+    /** The coordinators' logs in the newest point. */
+    Map<PartitionId, Mark> logs() {
+        return Map.copyOf(logs);
+    }
+
+    void add(PointDelta delta, long nowAskedAtNanos) {
+        long sinceNanos = askedAtNanos;
+        askedAtNanos = nowAskedAtNanos;
+        List<PendingBundle> fresh = delta.provesNothing() ? new ArrayList<>() : takeOpen();
+        if (points.size() < MAX_POINTS && !(delta.provesNothing() && !points.isEmpty())) {
             points.addLast(new Point(askedAtNanos));
         }
         Point point = points.getLast();
         point.askedAtNanos = askedAtNanos;
-        for (Marks marks : List.of(delta.required(), delta.optional())) {
-            point.marks.putAll(marks.byPartition());
-            point.missing.addAll(marks.byPartition().keySet());
+        Map<PartitionId, Mark> required = delta.required().byPartition();
+        delta.optional().byPartition().forEach((partition, mark) -> fresh.add(PendingBundle.optional(partition, mark, sinceNanos)));
+        List<Bundle> bundles = delta.bundles();
+        if (bundles == null) {
+            fresh.add(PendingBundle.whole(required, sinceNanos));
+        } else {
+            bundles.forEach(bundle -> fresh.add(PendingBundle.of(bundle, required, logs, sinceNanos)));
+            append(point.logs, required.entrySet().stream()
+                    .filter(mark -> Layout.isLog(mark.getKey()) && !mark.getValue().equals(logs.get(mark.getKey())))
+                    .map(mark -> PendingBundle.optional(mark.getKey(), mark.getValue(), sinceNanos))
+                    .toList());
         }
-        point.required.addAll(delta.required().byPartition().keySet());
-        delta.inputs()
-                .byPartition()
-                .forEach((partition, read) ->
-                        point.missingInputs.merge(partition, read, (a, b) -> a.offset() >= b.offset() ? a : b));
-        for (Point each : points) {
-            each.marks.keySet().removeAll(delta.gone());
-            each.missing.removeAll(delta.gone());
-            each.missingInputs.keySet().removeAll(delta.gone());
+        append(point.bundles, fresh);
+        Stream.of(delta.optional().byPartition(), required)
+                .flatMap(marks -> marks.entrySet().stream())
+                .filter(mark -> Layout.isLog(mark.getKey()))
+                .forEach(mark -> logs.put(mark.getKey(), mark.getValue()));
+        if (!delta.gone().isEmpty()) {
+            all().forEach(bundle -> bundle.forget(delta.gone()));
         }
-        late.keySet().removeAll(delta.gone());
     }
 
     /** What to look out for: of each partition, the oldest mark and input that are missing, and the newest mark. */
     Set<Target> targets() {
         Set<Target> targets = new LinkedHashSet<>();
-        Map<PartitionId, Mark> newest = new HashMap<>();
+        Map<PartitionId, Target> newest = new HashMap<>();
         Set<PartitionId> read = new HashSet<>();
-        late.forEach((partition, mark) -> targets.add(new Target(partition, mark.position())));
-        for (Point point : points) {
-            point.marks.forEach((partition, mark) -> {
-                if (point.missing.contains(partition) && newest.put(partition, mark) == null) {
-                    targets.add(new Target(partition, mark.position()));
+        for (PendingBundle bundle : all()) {
+            for (PartitionId partition : bundle.missing) {
+                Target target = new Target(partition, Objects.requireNonNull(bundle.marks.get(partition)).position());
+                if (newest.put(partition, target) == null) {
+                    targets.add(target);
                 }
-            });
-            point.missingInputs.forEach((partition, position) -> {
+            }
+            bundle.missingInputs.forEach((partition, position) -> {
                 if (read.add(partition)) {
                     targets.add(new Target(partition, position));
                 }
             });
         }
-        newest.forEach((partition, mark) -> targets.add(new Target(partition, mark.position())));
+        targets.addAll(newest.values());
         return targets;
     }
 
     /**
-     * A mark that has arrived settles all that earlier points asked of its partition, even what never will arrive
+     * A mark that has arrived settles all that earlier bundles asked of its partition, even what never will arrive
      * because the writer lost it in an unclean election, or because a group committed an offset beyond the log.
      */
-    void reached(Target target) {
-        PartitionId partition = target.partition();
-        boolean settled = false;
-        for (Iterator<Point> newest = points.descendingIterator(); newest.hasNext(); ) {
-            Point point = newest.next();
-            Position input = point.missingInputs.get(partition);
-            if (settled || (input != null && input.offset() <= target.position().offset())) {
-                point.missingInputs.remove(partition);
-            }
-            settled |= isAt(point.marks.get(partition), target);
-            if (settled) {
-                point.missing.remove(partition);
-            }
-        }
-        Mark mark = late.get(partition);
-        if (mark != null && isAt(mark, target)) {
-            arrivedLate.put(partition, late.remove(partition));
-        }
-    }
-
-    /** Takes the points that have arrived everywhere but in the unprotected partitions. */
-    Usable takeUsable(Predicate<PartitionId> unprotected) {
-        Map<PartitionId, Mark> usable = new HashMap<>(arrivedLate);
-        arrivedLate.clear();
-        // A partition that gets a mark here is protected from then on.
-        Predicate<PartitionId> excused = partition -> unprotected.test(partition) && !usable.containsKey(partition);
-        Long askedAtNanos = null;
-        while (!points.isEmpty() && points.getFirst().awaited().allMatch(excused)) {
-            Point point = points.removeFirst();
-            askedAtNanos = point.askedAtNanos;
-            point.marks.forEach((partition, mark) -> {
-                if (point.missing.contains(partition)) {
-                    late.put(partition, mark);
-                } else {
-                    late.remove(partition);
-                    usable.merge(partition, mark, Mark::max);
+    void reached(Set<Target> targets) {
+        Map<PartitionId, Long> offsets = new HashMap<>();
+        targets.forEach(target -> offsets.merge(target.partition(), target.position().offset(), Math::max));
+        Set<PartitionId> settled = new HashSet<>();
+        List<PendingBundle> newestFirst = all();
+        Collections.reverse(newestFirst);
+        for (PendingBundle bundle : newestFirst) {
+            bundle.missingInputs.entrySet().removeIf(input ->
+                    settled.contains(input.getKey()) || input.getValue().offset() <= offsets.getOrDefault(input.getKey(), -1L));
+            for (PartitionId partition : bundle.missing) {
+                if (targets.contains(new Target(partition, Objects.requireNonNull(bundle.marks.get(partition)).position()))) {
+                    settled.add(partition);
                 }
-            });
+            }
+            bundle.missing.removeIf(settled::contains);
         }
-        return new Usable(usable, askedAtNanos);
     }
 
-    /** What the oldest point waits for, if the writer has gone on giving points for that long since. */
-    Set<PartitionId> overdue(Duration wait) {
-        if (points.isEmpty() || points.getLast().askedAtNanos - points.getFirst().firstAskedAtNanos < wait.toNanos()) {
-            return Set.of();
+    /** Takes all that can be kept now. */
+    Usable takeUsable() {
+        Map<PartitionId, Mark> usable = new HashMap<>();
+        Set<PartitionId> blocked = new HashSet<>();
+        deferred.forEach(round -> take(round, blocked, usable));
+        deferred.removeIf(List::isEmpty);
+        Long at = null;
+        while (!points.isEmpty() && mayGoAhead(points.getFirst(), blocked)) {
+            Point point = points.removeFirst();
+            at = point.askedAtNanos;
+            point.logs.forEach(log -> StoredPoint.join(usable, log.marks));
+            take(point.bundles, blocked, usable);
+            if (deferred.size() >= MAX_POINTS) {
+                append(deferred.getLast(), point.bundles);
+            } else if (!point.bundles.isEmpty()) {
+                deferred.addLast(point.bundles);
+            }
         }
-        return points.getFirst().awaited().collect(Collectors.toSet());
+        return new Usable(usable, at);
     }
 
-    private static boolean isAt(@Nullable Mark mark, Target target) {
-        return mark != null && mark.position().equals(target.position());
+    /** The lanes that stop short of their log's usable mark, and where. */
+    Map<PartitionId, Mark> behind(Map<PartitionId, Mark> usable) {
+        Map<PartitionId, Mark> lanes = new HashMap<>();
+        all().forEach(bundle -> bundle.lanes.forEach(lanes::putIfAbsent));
+        lanes.entrySet().removeIf(lane -> !lane.getValue().isBefore(usable.getOrDefault(Lanes.logOf(lane.getKey()), Mark.START)));
+        return lanes;
+    }
+
+    /** A time by which each commit that has been left behind had yet to complete; null if none has been. */
+    @Nullable
+    Long leftBehindSinceNanos() {
+        return all().stream().filter(bundle -> bundle.hasCommits).map(bundle -> bundle.sinceNanos).min((one, other) -> Long.signum(one - other)).orElse(null);
+    }
+
+    /** The partitions whose commits wait for others, while the rest of the point moves on. */
+    Set<PartitionId> heldBack() {
+        return all().stream()
+                .filter(this::isOverdue)
+                .flatMap(bundle -> bundle.members.stream())
+                .filter(member -> !Lanes.isLane(member) && !Layout.isLog(member))
+                .collect(Collectors.toSet());
+    }
+
+    /** What has been waited for, unless the writer gave it only just now. */
+    Set<PartitionId> awaited(boolean overdueOnly) {
+        Stream<PendingBundle> lateLogs = points.stream().filter(point -> !overdueOnly || isOverdue(point)).flatMap(point -> point.logs.stream());
+        return Stream.concat(lateLogs, all().stream().filter(bundle -> !overdueOnly || isOverdue(bundle)))
+                .flatMap(PendingBundle::awaited)
+                .collect(Collectors.toSet());
+    }
+
+    /** Open bundles move on to each new round, which says afresh which commits are stuck. */
+    private List<PendingBundle> takeOpen() {
+        List<PendingBundle> open = new ArrayList<>();
+        for (List<PendingBundle> round : rounds()) {
+            round.removeIf(bundle -> bundle.isOpen() && open.add(bundle));
+        }
+        open.forEach(bundle -> bundle.stuck = false);
+        return open;
+    }
+
+    private boolean mayGoAhead(Point point, Set<PartitionId> blocked) {
+        if (!point.logs.stream().allMatch(PendingBundle::hasArrived)) {
+            return false;
+        }
+        long lanes = blocked.stream().filter(Lanes::isLane).count();
+        for (PendingBundle bundle : point.bundles) {
+            if (bundle.hasCommits && !isReady(bundle, blocked)) {
+                lanes += bundle.lanes.keySet().stream().filter(lane -> !blocked.contains(lane)).count();
+                boolean hopeless = bundle.isOpen() || isBlocked(bundle, blocked) || isOverdue(point);
+                if (bundle.whole || !hopeless || lanes > MAX_LANES) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Bundles of one round never overlap, so those that stay block only later rounds. */
+    private static void take(List<PendingBundle> round, Set<PartitionId> blocked, Map<PartitionId, Mark> usable) {
+        round.removeIf(bundle -> {
+            boolean ready = isReady(bundle, blocked);
+            if (ready) {
+                StoredPoint.join(usable, bundle.marks);
+            }
+            return ready;
+        });
+        round.stream().filter(bundle -> bundle.hasCommits).forEach(bundle -> blocked.addAll(bundle.members));
+    }
+
+    private static boolean isReady(PendingBundle bundle, Set<PartitionId> blocked) {
+        return !bundle.isOpen() && bundle.hasArrived() && !isBlocked(bundle, blocked);
+    }
+
+    private static boolean isBlocked(PendingBundle bundle, Set<PartitionId> blocked) {
+        return !blocked.isEmpty()
+                && (bundle.whole || Stream.concat(bundle.members.stream(), bundle.reads.stream()).anyMatch(blocked::contains));
+    }
+
+    private static void append(List<PendingBundle> round, List<PendingBundle> later) {
+        if (!later.isEmpty()) {
+            round.addAll(later);
+            List<PendingBundle> merged = PendingBundle.merge(round);
+            round.clear();
+            round.addAll(merged);
+        }
+    }
+
+    /** By the clock of the points that are given, so that nothing is put off merely because the writer has gone. */
+    private boolean isOverdue(Point point) {
+        return askedAtNanos - point.firstAskedAtNanos >= PATIENCE.toNanos();
+    }
+
+    private boolean isOverdue(PendingBundle bundle) {
+        return bundle.hasCommits && askedAtNanos - bundle.sinceNanos >= PATIENCE.toNanos();
+    }
+
+    private List<List<PendingBundle>> rounds() {
+        List<List<PendingBundle>> rounds = new ArrayList<>(deferred);
+        points.forEach(point -> Collections.addAll(rounds, point.logs, point.bundles));
+        return rounds;
+    }
+
+    private List<PendingBundle> all() {
+        return rounds().stream().flatMap(List::stream).collect(Collectors.toCollection(ArrayList::new));
     }
 }

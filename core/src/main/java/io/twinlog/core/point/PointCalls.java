@@ -50,9 +50,17 @@ public interface PointCalls {
 
     /**
      * @param marks of the transaction logs, above the record that completes each commit
-     * @param written the partitions of the commits that completed, by topic; null if they cannot be told
+     * @param completed null if they cannot be told
+     * @param stuck those that have been in flight for too long to wait for
      */
-    record Commits(Marks marks, @Nullable Map<String, Set<Integer>> written) {}
+    record Commits(Marks marks, @Nullable List<Commit> completed, List<Commit> stuck) {}
+
+    /**
+     * @param log the partition of the transaction log that it is in
+     * @param nextProducerId in the record that completes it; another only if the commit used up the last epoch
+     * @param partitions by topic
+     */
+    record Commit(int log, long producerId, long nextProducerId, Map<String, List<Integer>> partitions) {}
 
     record ReleaseCommits(UUID round) implements Call<Released> {}
 
@@ -69,8 +77,15 @@ public interface PointCalls {
     /** To a group coordinator: which offsets did transactions commit in these logs? */
     record ListInputs(LinkVersion link, List<Led> logs) implements Call<Inputs> {}
 
-    /** @param offsets the highest, by topic and partition; null if they cannot be told */
-    record Inputs(@Nullable Map<String, Map<Integer, Long>> offsets) {}
+    /** @param inputs null if they cannot be told */
+    record Inputs(@Nullable List<Input> inputs) {}
+
+    /** @param log the partition of the offsets log that it is in */
+    record Input(int log, long producerId, String topic, int partition, long offset) {
+        public Input at(long otherOffset) {
+            return new Input(log, producerId, topic, partition, otherOffset);
+        }
+    }
 
     /** To a leader on the standby: returns once all these are replicated, or after a short wait. */
     record AwaitMarks(String link, List<Target> targets) implements Call<Reached> {}

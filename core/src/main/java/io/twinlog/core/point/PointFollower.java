@@ -36,19 +36,17 @@ public final class PointFollower {
     private static final int FREE_PER_HELD = 2;
 
     /**
-     * @param storedAtNanos the stored point holds every commit that had completed by then; null if that is not known
-     * @param waitingFor the partitions that have held up the point for a while
+     * @param age of the oldest commit that a failover would not keep, at most; null if that is not known
+     * @param restAge the same, leaving out the partitions that are held back
+     * @param waitingFor the partitions that have held up commits for a while
+     * @param heldBack the partitions of those commits
      */
-    public record Progress(
-            @Nullable Long storedAtNanos,
-            long heldMs,
-            Set<PartitionId> waitingFor,
-            @Nullable String lastError) {}
+    public record Progress(@Nullable Duration age, @Nullable Duration restAge, long heldMs, Set<PartitionId> waitingFor, Set<PartitionId> heldBack, @Nullable String lastError) {}
 
     private final Standby standby;
     private final PointKeeper keeper;
     private final CompletableFuture<Done> firstPoint = new CompletableFuture<>();
-    private @Nullable Map<PartitionId, Mark> since;
+    private boolean hasBase;
     private long refreshedAtNanos;
     private long sweptAtNanos;
     private long heldMs;
@@ -61,7 +59,7 @@ public final class PointFollower {
         this.refreshedAtNanos = standby.loop().nanos();
         this.sweptAtNanos = refreshedAtNanos;
         if (resume) {
-            remember(standby.stored().marks());
+            hasBase = true;
             firstPoint.complete(Done.DONE);
         }
     }
@@ -95,21 +93,25 @@ public final class PointFollower {
         // A keeper of its own, since a repeated call may be older than the points that are pending.
         PointKeeper finalKeeper = new PointKeeper(standby, false, () -> adopted.complete(Done.DONE));
         finalKeeper.add(
-                new PointDelta(new Marks(marks), Marks.NONE, Positions.NONE, Set.of(), 0),
+                PointDelta.whole(new Marks(marks)),
                 standby.loop().nanos());
         standby.loop().schedule(ADOPTION_LIMIT, () -> {
             finalKeeper.close();
             adopted.completeExceptionally(
-                    new NoAnswer("the standby has yet to replicate " + describe(finalKeeper.overdue(Duration.ZERO))));
+                    new NoAnswer("the standby has yet to replicate " + describe(finalKeeper.pending().awaited(false))));
         });
         return adopted;
     }
 
     public Progress progress() {
+        PointKeeper.Freshness stored = keeper.stored();
+        long now = standby.loop().nanos();
         return new Progress(
-                keeper.storedAtNanos(),
+                stored == null ? null : Duration.ofNanos(now - stored.allNanos()),
+                stored == null ? null : Duration.ofNanos(now - stored.restNanos()),
                 heldMs,
-                keeper.overdue(REFRESH),
+                keeper.pending().awaited(true),
+                keeper.pending().heldBack(),
                 lastError == null ? keeper.lastError() : lastError);
     }
 
@@ -132,12 +134,12 @@ public final class PointFollower {
         }
         long now = standby.loop().nanos();
         boolean sweep = now - sweptAtNanos >= SWEEP.toNanos();
-        boolean refresh = since != null && now - refreshedAtNanos >= REFRESH.toNanos();
+        boolean refresh = hasBase && now - refreshedAtNanos >= REFRESH.toNanos();
         TakePoint call = new TakePoint(
                 link.name(),
                 link.spec().id(),
                 link.generation(),
-                since == null ? null : new Marks(Map.copyOf(since)),
+                hasBase ? new Marks(keeper.pending().logs()) : null,
                 refresh ? stale() : Set.of(),
                 sweep);
         standby.network()
@@ -150,7 +152,7 @@ public final class PointFollower {
                                 refreshedAtNanos = refresh ? now : refreshedAtNanos;
                                 take(delta, now);
                             } else {
-                                standby.loop().schedule(since == null ? FIRST_POINT_RETRY : INTERVAL, this::ask);
+                                standby.loop().schedule(hasBase ? INTERVAL : FIRST_POINT_RETRY, this::ask);
                             }
                         },
                         standby.loop());
@@ -161,23 +163,12 @@ public final class PointFollower {
         long dueNanos = askedAtNanos + INTERVAL.toNanos() - standby.loop().nanos();
         long restNanos = TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * heldMs);
         standby.loop().schedule(Duration.ofNanos(Math.max(dueNanos, restNanos)), this::ask);
-        remember(delta.optional().byPartition());
-        remember(delta.required().byPartition());
+        hasBase = true;
         keeper.add(delta, askedAtNanos);
     }
 
-    private void remember(Map<PartitionId, Mark> marks) {
-        Map<PartitionId, Mark> logs = since == null ? new HashMap<>() : since;
-        marks.forEach((partition, mark) -> {
-            if (Layout.isLog(partition)) {
-                logs.put(partition, mark);
-            }
-        });
-        since = logs;
-    }
-
     private Set<PartitionId> stale() {
-        Set<PartitionId> stale = new HashSet<>(keeper.overdue(REFRESH));
+        Set<PartitionId> stale = new HashSet<>(keeper.pending().awaited(true));
         if (firstPoint.isDone()) {
             stale.addAll(unmarked());
         }

@@ -16,34 +16,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Watches the standby replicate up to the points that it is given, and stores those that become usable. */
+/** Watches the standby replicate up to the points that it is given, and stores what becomes usable. */
 final class PointKeeper {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
     private static final Duration FIRST_RETRY = Duration.ofMillis(5);
     private static final Duration LAST_RETRY = Duration.ofMillis(160);
 
-    /** How long a partition that was never in a point may hold up the others. Longer than a broker's session. */
-    static final Duration JOINING_GRACE = Duration.ofSeconds(15);
+    /**
+     * Times by which commits had to complete to be kept.
+     *
+     * @param allNanos every commit
+     * @param restNanos every commit that is not held back
+     */
+    record Freshness(long allNanos, long restNanos) {}
 
     private final Standby standby;
     private final Runnable onStored;
-    private final PendingPoints pending = new PendingPoints();
+    private final PendingPoints pending;
     /** Every mark that is stored or about to be. The metadata that this broker has applied may be behind. */
-    private final Map<PartitionId, Mark> usable;
+    private final Map<PartitionId, Mark> usable = new HashMap<>();
 
-    private final Set<PartitionId> unprotected = new HashSet<>();
     private final Map<PartitionId, Mark> unsaved = new HashMap<>();
     private final Set<Integer> asking = new HashSet<>();
+    private Map<PartitionId, Mark> behind = Map.of();
     private boolean hasPoint;
     private boolean dirty;
     private boolean saving;
     private boolean scheduled;
     private boolean closed;
     private Duration retry = FIRST_RETRY;
-    private @Nullable Long usableAtNanos;
-    private @Nullable Long storedAtNanos;
+    private @Nullable Long aheadAtNanos;
+    private @Nullable Freshness stored;
     private @Nullable String lastError;
 
     /** @param resume whether the points build on the one that is stored */
@@ -51,38 +57,35 @@ final class PointKeeper {
         this.standby = standby;
         this.onStored = onStored;
         this.hasPoint = resume;
-        this.usable = new HashMap<>(resume ? standby.stored().marks() : Map.of());
+        StoredPoint point = standby.stored();
         if (resume) {
-            standby.layout().all().stream()
-                    .filter(standby.stored()::isUnprotected)
-                    .forEach(unprotected::add);
+            // Commits that an earlier driver had deferred are found again by going back in the logs.
+            synchronized (point) {
+                point.marks().forEach((partition, mark) -> usable.put(partition, Layout.isLog(partition) ? point.markOfAllLanes(partition) : mark));
+            }
         }
+        this.pending = new PendingPoints(logs(usable), standby.loop().nanos());
     }
 
     void add(PointDelta delta, long askedAtNanos) {
         pending.add(delta, askedAtNanos);
-        for (PartitionId partition : pending.overdue(JOINING_GRACE)) {
-            if (hasPoint && !Layout.isLog(partition) && !usable.containsKey(partition)) {
-                dirty |= unprotected.add(partition);
-            }
-        }
         retry = FIRST_RETRY;
         advance();
         watch();
     }
 
-    Set<PartitionId> overdue(Duration wait) {
-        return pending.overdue(wait);
+    PendingPoints pending() {
+        return pending;
     }
 
     boolean hasMark(PartitionId partition) {
         return usable.containsKey(partition);
     }
 
-    /** The stored point holds every commit that had completed by then; null if this keeper has stored none. */
+    /** Null if this keeper has stored no point. */
     @Nullable
-    Long storedAtNanos() {
-        return storedAtNanos;
+    Freshness stored() {
+        return stored;
     }
 
     @Nullable
@@ -107,8 +110,7 @@ final class PointKeeper {
             if (leader == null || leader.broker() < 0) {
                 later();
             } else if (!asking.contains(leader.broker())) {
-                brokers.computeIfAbsent(leader.broker(), broker -> new ArrayList<>())
-                        .add(target);
+                brokers.computeIfAbsent(leader.broker(), broker -> new ArrayList<>()).add(target);
             }
         }
         brokers.forEach((broker, targets) -> {
@@ -122,7 +124,7 @@ final class PointKeeper {
     private void answered(int broker, List<Target> targets, @Nullable Reached reached) {
         asking.remove(broker);
         if (reached != null && !reached.targets().isEmpty()) {
-            reached.targets().forEach(index -> pending.reached(targets.get(index)));
+            pending.reached(reached.targets().stream().map(targets::get).collect(Collectors.toSet()));
             advance();
         }
         later();
@@ -141,18 +143,24 @@ final class PointKeeper {
     }
 
     private void advance() {
-        PendingPoints.Usable next = pending.takeUsable(unprotected::contains);
+        PendingPoints.Usable next = pending.takeUsable();
         next.marks().forEach((partition, mark) -> {
             Mark before = usable.get(partition);
-            if (before == null || !before.max(mark).equals(before)) {
+            if (before == null || before.isBefore(mark)) {
                 usable.put(partition, mark);
                 unsaved.put(partition, mark);
-                unprotected.remove(partition);
                 dirty = true;
             }
         });
+        Map<PartitionId, Mark> nowBehind = pending.behind(usable);
+        if (!nowBehind.equals(behind)) {
+            // A lane that is no longer listed takes the mark that the same piece gives its log.
+            unsaved.putAll(logs(usable));
+            behind = nowBehind;
+            dirty = true;
+        }
         if (next.askedAtNanos() != null) {
-            usableAtNanos = next.askedAtNanos();
+            aheadAtNanos = next.askedAtNanos();
             dirty |= !hasPoint;
             hasPoint = true;
         }
@@ -165,35 +173,36 @@ final class PointKeeper {
         if (saving || link == null || closed) {
             return;
         }
-        Long at = usableAtNanos;
+        Freshness freshness = freshness();
         if (!dirty) {
-            stored(at);
+            markStored(freshness);
             return;
         }
         Map<PartitionId, Mark> marks = Map.copyOf(unsaved);
         Layout layout = standby.layout();
-        Map<String, String> changes = standby.stored()
-                .store(
-                        new StoredPoint.Piece(link.generation(), new Marks(marks), Set.copyOf(unprotected)),
-                        standby.newName(),
-                        partition -> layout.leader(partition) != null);
+        Map<String, String> changes = standby.stored().store(
+                new StoredPoint.Piece(link.generation(), new Marks(marks), new Marks(behind)),
+                standby.newName(),
+                partition -> layout.leader(partition) != null);
         saving = true;
         dirty = false;
         standby.network()
                 .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, changes), CALL_LIMIT)
-                .whenCompleteAsync(
-                        (committed, failure) -> {
-                            lastError =
-                                    failure == null ? null : "the point cannot be stored: " + Futures.message(failure);
-                            saved(failure == null && committed.applied(), marks, at);
-                        },
-                        standby.loop());
+                .whenCompleteAsync((committed, failure) -> {
+                    lastError = failure == null ? null : "the point cannot be stored: " + Futures.message(failure);
+                    saved(failure == null && committed.applied(), marks, freshness);
+                }, standby.loop());
     }
 
-    private void saved(boolean applied, Map<PartitionId, Mark> marks, @Nullable Long at) {
+    private void saved(boolean applied, Map<PartitionId, Mark> marks, @Nullable Freshness freshness) {
         if (applied) {
-            marks.forEach(unsaved::remove);
-            stored(at);
+            // What changed meanwhile may need the same marks of the logs again.
+            marks.forEach((partition, mark) -> {
+                if (!dirty || !Layout.isLog(partition)) {
+                    unsaved.remove(partition, mark);
+                }
+            });
+            markStored(freshness);
         }
         dirty |= !applied;
         standby.loop().schedule(applied ? Duration.ZERO : FIRST_RETRY.multipliedBy(4), () -> {
@@ -202,10 +211,22 @@ final class PointKeeper {
         });
     }
 
-    private void stored(@Nullable Long at) {
-        if (at != null) {
-            storedAtNanos = at;
+    private @Nullable Freshness freshness() {
+        Long ahead = aheadAtNanos;
+        Long left = pending.leftBehindSinceNanos();
+        return ahead == null ? null : new Freshness(left != null && left - ahead < 0 ? left : ahead, ahead);
+    }
+
+    private void markStored(@Nullable Freshness freshness) {
+        if (freshness != null) {
+            stored = freshness;
             onStored.run();
         }
+    }
+
+    private static Map<PartitionId, Mark> logs(Map<PartitionId, Mark> marks) {
+        Map<PartitionId, Mark> logs = new HashMap<>(marks);
+        logs.keySet().removeIf(partition -> !Layout.isLog(partition));
+        return logs;
     }
 }

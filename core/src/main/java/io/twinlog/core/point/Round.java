@@ -1,5 +1,7 @@
 package io.twinlog.core.point;
 
+import java.util.concurrent.ConcurrentHashMap;
+
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
@@ -42,9 +44,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Leaders mark the optional partitions. That needs no hold: if a commit wrote one, it is marked again below.
- *   <li>Coordinators are surveyed. If no commit has completed, the last point still stands. If one is stuck, or a
- *       broker is silent, the round ends here and has held nobody.
- *   <li>Coordinators hold new commit markers and wait for those in flight.
+ *   <li>Coordinators are surveyed. If no commit has completed, the last point still stands, and nobody is
+ *       held. Nor is anybody if a coordinator is silent.
+ *   <li>Coordinators hold new commit markers and wait for those in flight, but name the ones that are stuck.
  *   <li>Leaders mark the partitions that commits wrote.
  *   <li>Coordinators let go, and confirm that their hold was unbroken.
  *   <li>The controller confirms that nobody who answered had been deposed.
@@ -78,12 +80,10 @@ public final class Round {
     private final Layout layout;
     private final Map<PartitionId, Mark> since;
     private final boolean last;
-    private final Map<String, Set<Integer>> written = new HashMap<>();
-    private final Map<PartitionId, Mark> required = new HashMap<>();
-    private final Map<PartitionId, Mark> optional = new HashMap<>();
-    private final Map<String, Map<Integer, Long>> inputs = new HashMap<>();
-    private boolean whole;
-    private boolean inputsUnknown;
+    private final Findings found;
+    /** Brokers that did not answer before the hold, and are not waited for during it. */
+    private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+
     private long heldNanos;
 
     private Round(Writer writer, LinkVersion link, UUID id, @Nullable Marks since, boolean last) {
@@ -92,7 +92,7 @@ public final class Round {
         this.id = id;
         this.layout = writer.layout();
         this.since = since == null ? Map.of() : since.byPartition();
-        this.whole = since == null;
+        this.found = new Findings(since == null);
         this.last = last;
     }
 
@@ -104,13 +104,9 @@ public final class Round {
                 .thenCompose(surveyed ->
                         round.isQuiet() ? done() : round.reachLeaders().thenCompose(up -> round.hold()))
                 .thenCompose(held -> round.listInputs())
-                .thenCompose(listed -> round.inputsUnknown
-                        ? take(
-                                writer,
-                                link,
-                                id,
-                                new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false))
-                        : round.finish(ask.also()));
+                .thenCompose(known -> known
+                        ? round.finish(ask.also())
+                        : take(writer, link, id, new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
     }
 
     /** A whole point at the end of every log. Markers then wait until the link changes. */
@@ -122,33 +118,35 @@ public final class Round {
     }
 
     private CompletableFuture<Void> noteOptional(Collection<PartitionId> partitions) {
-        List<PartitionId> led = partitions.stream()
-                .filter(partition -> !whole && !Layout.isLog(partition, Shadow.TRANSACTIONS) && isLed(partition))
-                .toList();
-        List<CompletableFuture<Marks>> calls = new ArrayList<>();
-        byLeader(led, partition -> null)
-                .forEach((broker, mine) -> calls.add(call(broker, new NoteMarks(link, mine, false), OPTIONAL_LIMIT)
-                        .exceptionally(silent -> Marks.NONE)));
-        return Futures.all(calls).thenAccept(all -> all.forEach(marks -> optional.putAll(marks.byPartition())));
+        return note(partitions.stream().filter(partition -> !found.isWhole() && !Layout.isLog(partition, Shadow.TRANSACTIONS)).toList(), OPTIONAL_LIMIT, found.optional);
     }
 
     private CompletableFuture<Void> survey() {
-        return ask(coordinators(since), logs -> new SurveyCommits(link, logs), CALL_LIMIT)
-                .thenAccept(this::add);
+        return ask(coordinators(since), logs -> new SurveyCommits(link, logs), CALL_LIMIT).thenAccept(found::addCommits);
     }
 
     private boolean isQuiet() {
-        return !whole
-                && written.entrySet().stream()
-                        .allMatch(topic -> topic.getValue().stream()
-                                .allMatch(index -> layout.find(topic.getKey(), index) == null));
+        return !found.isWhole() && found.written(layout).isEmpty();
     }
 
-    /** A leader that has died would otherwise cost every round a hold, until the controller noticed. */
+    /** A leader that has died would otherwise cost every round a long hold, until the controller noticed. */
     private CompletableFuture<?> reachLeaders() {
-        Map<Integer, List<Led>> leaders = byLeader(toNote(layout), partition -> null);
-        leaders.keySet().removeAll(coordinators(since).keySet());
-        return ask(leaders, mine -> new NoteMarks(link, List.of(), false), HOLD_LIMIT);
+        Collection<PartitionId> partitions = toNote(layout);
+        Map<Integer, List<Led>> leaders = byLeader(partitions.stream().filter(partition -> isVital(partition) || isLed(partition)).toList(), partition -> null);
+        Set<Integer> coordinators = coordinators(since).keySet();
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        leaders.forEach((broker, mine) -> {
+            if (!coordinators.contains(broker)) {
+                calls.add(call(broker, new NoteMarks(link, List.of(), false), HOLD_LIMIT).exceptionally(failure -> {
+                    if (mine.stream().map(Led::partition).anyMatch(this::isVital)) {
+                        throw new NoAnswer("broker " + broker + " of the writer does not answer");
+                    }
+                    silent.add(broker);
+                    return Marks.NONE;
+                }));
+            }
+        });
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
     }
 
     private CompletableFuture<Void> hold() {
@@ -169,107 +167,65 @@ public final class Round {
 
     private CompletableFuture<Void> holdAndNote() {
         Duration limit = last ? CALL_LIMIT : HOLD_LIMIT;
-        return done().thenCompose(
-                        begun -> ask(coordinators(required), logs -> new HoldCommits(link, id, logs, last), limit))
-                .thenAccept(this::add)
-                .thenCompose(held -> ask(
-                        byLeader(toNote(layout), partition -> null), mine -> new NoteMarks(link, mine, last), limit))
-                .thenAccept(all -> all.forEach(marks -> required.putAll(marks.byPartition())));
+        return done().thenCompose(begun -> ask(coordinators(found.required), logs -> new HoldCommits(link, id, logs, last), limit))
+                .thenAccept(found::addCommits)
+                .thenCompose(held -> note(toNote(layout), limit, found.required));
     }
 
-    private void add(List<Commits> answers) {
-        for (Commits commits : answers) {
-            required.putAll(commits.marks().byPartition());
-            Map<String, Set<Integer>> partitions = commits.written();
-            if (partitions == null) {
-                whole = true;
-            } else {
-                partitions.forEach((topic, indexes) ->
-                        written.computeIfAbsent(topic, name -> new HashSet<>()).addAll(indexes));
-            }
-        }
+    /** Leaves out the partitions whose leaders do not answer. */
+    private CompletableFuture<Void> note(Collection<PartitionId> partitions, Duration limit, Map<PartitionId, Mark> into) {
+        List<CompletableFuture<Marks>> calls = new ArrayList<>();
+        byLeader(partitions.stream().filter(this::isLed).toList(), partition -> null)
+                .forEach((broker, mine) -> calls.add(call(broker, new NoteMarks(link, mine, last), limit).exceptionally(failure -> Marks.NONE)));
+        return Futures.all(calls).thenAccept(all -> all.forEach(marks -> into.putAll(marks.byPartition())));
     }
 
-    /** Each stretch of an offsets log is read when its mark moves, so no transaction's input is missed. */
-    private CompletableFuture<Void> listInputs() {
+    /** Each stretch of an offsets log is read when its mark moves. False if one was too long for that. */
+    private CompletableFuture<Boolean> listInputs() {
         List<PartitionId> moved = layout.logs(Shadow.OFFSETS).stream()
-                .filter(log -> !whole && (required.containsKey(log) || optional.containsKey(log)))
+                .filter(log -> !found.isWhole() && (found.required.containsKey(log) || found.optional.containsKey(log)))
                 .toList();
-        return ask(
-                        byLeader(moved, log -> since.getOrDefault(log, Mark.START)),
-                        logs -> new ListInputs(link, logs),
-                        CALL_LIMIT)
-                .thenAccept(all -> all.forEach(this::add));
-    }
-
-    private void add(Inputs answer) {
-        Map<String, Map<Integer, Long>> offsets = answer.offsets();
-        if (offsets == null) {
-            inputsUnknown = true;
-            return;
-        }
-        offsets.forEach((topic, partitions) -> partitions.forEach((index, offset) ->
-                inputs.computeIfAbsent(topic, name -> new HashMap<>()).merge(index, offset, Math::max)));
+        return ask(byLeader(moved, log -> since.getOrDefault(log, Mark.START)), logs -> new ListInputs(link, logs), CALL_LIMIT)
+                .thenApply(found::addInputs);
     }
 
     /** A round that found nothing new moves no point, so an idle link costs the controller nothing. */
     private CompletableFuture<PointDelta> finish(Set<PartitionId> asked) {
-        if (isQuiet()
-                && asked.isEmpty()
-                && optional.isEmpty()
-                && since.entrySet().containsAll(required.entrySet())) {
-            return CompletableFuture.completedFuture(
-                    new PointDelta(Marks.NONE, Marks.NONE, Positions.NONE, Set.of(), 0));
-        }
-        return writer.confirmedLayout().thenApply(now -> confirm(now, asked));
+        boolean idle = isQuiet() && !found.hasStuck() && found.optional.isEmpty() && since.entrySet().containsAll(found.required.entrySet());
+        return idle && asked.isEmpty()
+                ? CompletableFuture.completedFuture(PointDelta.IDLE)
+                : writer.confirmedLayout().thenApply(now -> confirm(now, asked));
     }
 
     /** Judged by the confirmed layout, so that a topic that was created or replaced meanwhile counts too. */
     private PointDelta confirm(Layout now, Set<PartitionId> asked) {
-        List<PartitionId> needed = new ArrayList<>(toNote(now));
+        found.required.keySet().removeIf(partition -> !sameLeader(now, partition));
+        Set<PartitionId> needed = new HashSet<>(toNote(now));
         needed.addAll(now.logs(Shadow.TRANSACTIONS));
         for (PartitionId partition : needed) {
-            if (!required.containsKey(partition) || !sameLeader(now, partition)) {
-                throw new NoAnswer("the leader of " + now.describe(partition) + " is changing, or short of replicas");
+            if (isVital(partition) && !found.required.containsKey(partition)) {
+                throw new NoAnswer(now.describe(partition) + " has no steady leader on the writer, or is short of replicas");
             }
         }
-        required.keySet().removeIf(partition -> now.leader(partition) == null);
-        optional.keySet().removeIf(partition -> required.containsKey(partition) || !sameLeader(now, partition));
-        Map<PartitionId, Position> read = new HashMap<>();
-        inputs.forEach((topic, partitions) -> partitions.forEach((index, offset) -> {
-            PartitionId partition = now.find(topic, index);
-            if (partition != null && !required.containsKey(partition)) {
-                read.put(partition, new Position(offset, -1));
-            }
-        }));
-        Set<PartitionId> gone = asked.stream()
-                .filter(partition -> now.leader(partition) == null)
-                .collect(Collectors.toSet());
-        return new PointDelta(
-                new Marks(required),
-                new Marks(optional),
-                new Positions(read),
-                gone,
-                TimeUnit.NANOSECONDS.toMillis(heldNanos));
+        found.optional.keySet().removeIf(partition -> needed.contains(partition) || !sameLeader(now, partition));
+        Set<PartitionId> gone = asked.stream().filter(partition -> now.leader(partition) == null).collect(Collectors.toSet());
+        return found.delta(now, gone, TimeUnit.NANOSECONDS.toMillis(heldNanos));
+    }
+
+    /** Whether the round is worth nothing without this mark. Without another, only the commits that wrote it wait. */
+    private boolean isVital(PartitionId partition) {
+        return found.isWhole() || Layout.isLog(partition);
     }
 
     /** The transaction logs are left out, since their coordinators mark them. The final point marks their end. */
-    private List<PartitionId> toNote(Layout in) {
-        if (whole) {
-            return in.all().stream()
-                    .filter(partition -> last || !Layout.isLog(partition, Shadow.TRANSACTIONS))
-                    .toList();
-        }
-        List<PartitionId> partitions = new ArrayList<>();
-        written.forEach((topic, indexes) -> indexes.stream()
-                .map(index -> in.find(topic, index))
-                .filter(Objects::nonNull)
-                .forEach(partitions::add));
-        return partitions;
+    private Collection<PartitionId> toNote(Layout in) {
+        return found.isWhole()
+                ? in.all().stream().filter(partition -> last || !Layout.isLog(partition, Shadow.TRANSACTIONS)).toList()
+                : found.written(in);
     }
 
     private Map<Integer, List<Led>> coordinators(Map<PartitionId, Mark> from) {
-        return byLeader(layout.logs(Shadow.TRANSACTIONS), log -> whole ? null : from.getOrDefault(log, Mark.START));
+        return byLeader(layout.logs(Shadow.TRANSACTIONS), log -> found.isWhole() ? null : from.getOrDefault(log, Mark.START));
     }
 
     private Map<Integer, List<Led>> byLeader(List<PartitionId> partitions, Function<PartitionId, @Nullable Mark> from) {
@@ -287,7 +243,7 @@ public final class Round {
 
     private boolean isLed(PartitionId partition) {
         Layout.Leader leader = layout.leader(partition);
-        return leader != null && leader.broker() >= 0;
+        return leader != null && leader.broker() >= 0 && !silent.contains(leader.broker());
     }
 
     private boolean sameLeader(Layout now, PartitionId partition) {

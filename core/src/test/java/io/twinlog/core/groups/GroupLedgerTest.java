@@ -41,15 +41,30 @@ class GroupLedgerTest {
     @Test
     void aTransactionCountsOnlyOnceItsCommitMarkerIsCovered() {
         ledger.commitInTransaction(7, "g", SLOT, commit(50, 1), 0);
-        ledger.release(marker -> true);
+        ledger.release(marker -> true, (producerId, marker) -> true);
         assertThat(offset("g")).isEqualTo(-1);
 
         ledger.endTransaction(7, true, new Position(1, 1));
-        ledger.release(marker -> marker.offset() < 1);
+        ledger.release(marker -> marker.offset() < 1, (producerId, marker) -> true);
         assertThat(offset("g")).isEqualTo(-1);
 
-        ledger.release(marker -> marker.offset() < 2);
+        ledger.release(marker -> marker.offset() < 2, (producerId, marker) -> true);
         assertThat(offset("g")).isEqualTo(50);
+    }
+
+    @Test
+    void aProducerThatIsHeldBackDelaysNoOther() {
+        ledger.commitInTransaction(7, "slow", SLOT, commit(50, 1), 0);
+        ledger.endTransaction(7, true, new Position(1, 1));
+        ledger.commitInTransaction(8, "g", SLOT, commit(60, 1), 2);
+        ledger.endTransaction(8, true, new Position(3, 1));
+
+        ledger.release(marker -> true, (producer, marker) -> producer == 8);
+        assertThat(offset("slow")).isEqualTo(-1);
+        assertThat(offset("g")).isEqualTo(60);
+
+        ledger.release(marker -> true, (producerId, marker) -> true);
+        assertThat(offset("slow")).isEqualTo(50);
     }
 
     @Test
@@ -59,7 +74,7 @@ class GroupLedgerTest {
         ledger.commit("g", SLOT, commit(20, 1), 2);
         assertThat(offset("g")).isEqualTo(20);
 
-        ledger.release(marker -> true);
+        ledger.release(marker -> true, (producerId, marker) -> true);
         assertThat(offset("g")).isEqualTo(20);
     }
 
@@ -70,11 +85,11 @@ class GroupLedgerTest {
             ledger.endTransaction(7, true, new Position(2L * i + 1, 1));
         }
 
-        ledger.release(marker -> marker.offset() < 10);
+        ledger.release(marker -> marker.offset() < 10, (producerId, marker) -> true);
         assertThat(offset("g")).isEqualTo(4);
         assertThat(ledger.isOutdated()).isFalse();
 
-        ledger.release(marker -> true);
+        ledger.release(marker -> true, (producerId, marker) -> true);
         assertThat(ledger.isOutdated()).isTrue();
     }
 
@@ -130,9 +145,9 @@ class GroupLedgerTest {
                 }
             }
             int earlierPoint = random.nextInt(point + 1);
-            built.release(marker -> marker.offset() < earlierPoint);
+            built.release(marker -> marker.offset() < earlierPoint, (producerId, marker) -> true);
         }
-        built.release(marker -> marker.offset() < point);
+        built.release(marker -> marker.offset() < point, (producerId, marker) -> true);
 
         Commit expected = counting.isEmpty() || counting.last() < lastDeletion ? null : commit(counting.last(), 1);
         assertThat(built.offset("g", SLOT)).isEqualTo(expected);

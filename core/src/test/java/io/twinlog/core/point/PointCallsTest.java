@@ -1,5 +1,8 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.point.PointCalls.Commit;
+import io.twinlog.core.point.PointCalls.Input;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.PartitionId;
@@ -30,26 +33,25 @@ class PointCallsTest {
     private static final Marks MARKS =
             new Marks(Map.of(PARTITION, MARK, new PartitionId(Shadow.OFFSETS.pointId(), 0), Mark.START));
 
+    private static final Bundle BUNDLE = new Bundle(Set.of(PARTITION), new Positions(Map.of(PARTITION, new Position(9, -1))), true);
+
     static Stream<Object> messages() {
         List<Led> led = List.of(new Led(PARTITION, 4, MARK), new Led(PARTITION, 5, null));
+        Commit commit = new Commit(1, 2, 3, Map.of("orders", List.of(1, 2)));
         return Stream.of(
                 new TakePoint("main", new UUID(5, 6), 2, MARKS, Set.of(PARTITION), true),
                 new TakePoint("main", new UUID(5, 6), 2, null, Set.of(), false),
                 new TakePoint("main", new UUID(5, 6), 2, Marks.NONE, Set.of(), false),
-                new PointDelta(
-                        MARKS,
-                        Marks.NONE,
-                        new Positions(Map.of(PARTITION, new Position(9, -1))),
-                        Set.of(PARTITION),
-                        12),
+                new PointDelta(MARKS, Marks.NONE, List.of(BUNDLE), Set.of(PARTITION), 12),
+PointDelta.whole(MARKS),
                 new HoldCommits(SimWriter.LINK, new UUID(8, 9), led, true),
-                new Commits(MARKS, Map.of("orders", Set.of(1, 2))),
-                new Commits(MARKS, null),
-                new Inputs(Map.of("orders", Map.of(1, 7L))),
+                new Commits(MARKS, List.of(commit), List.of(commit)),
+                new Commits(MARKS, null, List.of()),
+                new Inputs(List.of(new Input(3, 4, "orders", 1, 7))),
                 new AwaitMarks("main", List.of(new Target(PARTITION, MARK.position()))),
                 new Reached(List.of(0, 2)),
                 new Released(true),
-                new StoredPoint.Piece(3, MARKS, Set.of(PARTITION)));
+                new StoredPoint.Piece(3, MARKS, new Marks(Map.of(Lanes.of(PARTITION, 1L << 50), MARK))));
     }
 
     @ParameterizedTest

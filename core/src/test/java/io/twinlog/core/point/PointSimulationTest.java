@@ -1,5 +1,7 @@
 package io.twinlog.core.point;
 
+import java.util.function.Consumer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -61,24 +63,41 @@ class PointSimulationTest {
         assertThat(simulation.standby.pointAge()).isGreaterThan(Duration.ofSeconds(2));
     }
 
-    @Test
-    void holdsNobodyWhileACommitIsStuck() {
-        Simulation simulation = afterFirstPoint();
-        SimLog log = simulation.writer.outputs.get(0);
-        while (simulation.writer.transactionLogs.stream()
-                .map(each -> each.entries.get(each.entries.size() - 1))
-                .noneMatch(last -> last.kind == SimLog.Kind.PREPARED
-                        && last.transaction.commit
-                        && last.transaction.partitions.contains(log))) {
-            simulation.clock.run(Duration.ofMillis(1));
+    enum Trouble {
+        SHORT_OF_REPLICAS(log -> log.stuck = true),
+        OFFLINE(log -> log.stuck = log.offline = true),
+        SLOW_ON_THE_STANDBY(log -> log.mirrorStopped = true);
+
+        final Consumer<SimLog> begin;
+
+        Trouble(Consumer<SimLog> begin) {
+            this.begin = begin;
         }
+    }
 
-        log.stuck = true;
-        simulation.run(Duration.ofSeconds(2));
-        int holds = simulation.writer.holds;
+    @ParameterizedTest
+    @EnumSource
+    void goesOnForOtherApplicationsWhileOnePartitionIsInTrouble(Trouble trouble) {
+        Simulation simulation = afterFirstPoint();
+        SimLog log = simulation.writer.outputsOf(0).get(0);
+        simulation.runUntilACommitIsDecidedFor(log);
 
-        assertThat(simulation.run(Duration.ofSeconds(5))).isEmpty();
-        assertThat(simulation.writer.holds).isEqualTo(holds);
+        trouble.begin.accept(log);
+        assertThat(simulation.run(Duration.ofSeconds(6))).isEmpty();
+        simulation.standby.changeDriver();
+        assertThat(simulation.run(Duration.ofSeconds(6))).isEmpty();
+        List<SimTransaction> others = simulation.writer.committed.stream().filter(each -> SimWriter.application(each.producer) == 1).toList();
+        assertThat(simulation.run(Duration.ofMillis(500))).isEmpty();
+
+        assertThat(simulation.survivors()).containsAll(others);
+        assertThat(simulation.standby.progress().heldBack()).contains(log.id).doesNotContainAnyElementsOf(simulation.writer.outputsOf(1).stream().map(each -> each.id).toList());
+        assertThat(simulation.standby.progress().heldMs()).isLessThan(200);
+        assertThat(simulation.standby.pointAge()).isGreaterThan(Duration.ofSeconds(5));
+
+        log.stuck = log.offline = log.mirrorStopped = false;
+
+        assertThat(simulation.run(Duration.ofSeconds(3))).isEmpty();
+        assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofMillis(600));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.point.PointCalls.Commit;
+import org.jspecify.annotations.Nullable;
+
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.SimLog.Kind;
 import java.util.HashSet;
@@ -40,12 +43,21 @@ final class SimCoordinator {
                     .map(entry -> entry.kind)
                     .collect(Collectors.toSet());
             if (found.contains(Kind.COMPLETED)) {
-                writer.finished(transaction);
+                finishOnceReplicated(transaction);
             } else if (found.contains(Kind.PREPARED)) {
                 decided(transaction, writer.weakening != Weakening.RESUMED_COMMIT_HELD);
             } else {
                 end(transaction);
             }
+        }
+    }
+
+    /** The record may yet be lost. As in Kafka, the producer's next transaction has to be replicated after it. */
+    private void finishOnceReplicated(SimTransaction transaction) {
+        if (isCurrent() && log.isSettled()) {
+            writer.finished(transaction);
+        } else if (isCurrent()) {
+            writer.clock.within(10, () -> finishOnceReplicated(transaction));
         }
     }
 
@@ -78,38 +90,33 @@ final class SimCoordinator {
         }
     }
 
-    /** The real search, over this log's records. */
-    boolean collect(long since, long until, Map<String, Set<Integer>> written) {
-        return CompletedCommits.collect(
-                new CompletedCommits.Log() {
-                    @Override
-                    public long startOffset() {
-                        return 0;
-                    }
+    static Commit describe(SimTransaction transaction, SimLog log) {
+        return new Commit(log.id.index(), transaction.producer, transaction.producer, transaction.partitions.stream()
+                .collect(Collectors.groupingBy(partition -> partition.topic, Collectors.mapping(partition -> partition.id.index(), Collectors.toList()))));
+    }
 
-                    @Override
-                    public boolean read(long from, long to, CompletedCommits reader) {
-                        for (int offset = (int) from; offset < to; offset++) {
-                            SimLog.Entry entry = log.entries.get(offset);
-                            SimTransaction transaction = entry.transaction;
-                            if (transaction.commit && entry.kind == Kind.PREPARED) {
-                                reader.prepared(
-                                        transaction.id(),
-                                        transaction.partitions.stream()
-                                                .collect(Collectors.groupingBy(
-                                                        partition -> partition.topic,
-                                                        Collectors.mapping(
-                                                                partition -> partition.id.index(),
-                                                                Collectors.toList()))));
-                            } else if (transaction.commit) {
-                                reader.completed(offset, transaction.id());
-                            }
-                        }
-                        return !writer.clock.fault(0.005);
+    /** The real search, over this log's records. */
+    @Nullable
+    List<Commit> completedBetween(long since, long until) {
+        return CompletedCommits.between(new CompletedCommits.Log() {
+            @Override
+            public long startOffset() {
+                return 0;
+            }
+
+            @Override
+            public boolean read(long from, long to, CompletedCommits reader) {
+                for (int offset = (int) from; offset < to; offset++) {
+                    SimLog.Entry entry = log.entries.get(offset);
+                    SimTransaction transaction = entry.transaction;
+                    if (transaction.commit && entry.kind == Kind.PREPARED) {
+                        reader.prepared(transaction.id(), describe(transaction, log));
+                    } else if (transaction.commit) {
+                        reader.completed(offset, transaction.id(), transaction.producer);
                     }
-                },
-                since,
-                until,
-                written);
+                }
+                return !writer.clock.fault(0.005);
+            }
+        }, since, until);
     }
 }

@@ -53,6 +53,9 @@ final class SimLog {
     /** Short of replicas: nothing is appended or replicated. */
     boolean stuck;
 
+    /** Its leader gives no mark. */
+    boolean offline;
+
     boolean mirrorStopped;
 
     SimLog(SimClock clock, String topic, PartitionId id) {

@@ -67,8 +67,11 @@ final class SimStandby {
     }
 
     Duration pointAge() {
-        Long at = driver.follower.progress().storedAtNanos();
-        return Duration.ofNanos(clock.nanos() - (at == null ? 0 : at));
+        return Objects.requireNonNull(progress().age());
+    }
+
+    PointFollower.Progress progress() {
+        return driver.follower.progress();
     }
 
     private static void apply(Map<String, String> attachments, StoredPoint point) {

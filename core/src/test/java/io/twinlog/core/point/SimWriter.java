@@ -1,5 +1,8 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.point.PointCalls.Commit;
+import io.twinlog.core.point.PointCalls.Input;
+
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Network;
@@ -37,10 +40,12 @@ import java.util.stream.IntStream;
 /** The writer's cluster: producers, coordinators and leaders that answer the real {@link Round}. */
 final class SimWriter {
     static final int BROKERS = 3;
+    /** Each has its own producers and partitions, unless {@link #mingling}. */
+    static final int APPLICATIONS = 2;
+
     static final LinkVersion LINK = new LinkVersion("main", new UUID(7, 7), 1);
 
     private static final int PRODUCERS = 6;
-    private static final Duration LANDING_LIMIT = Duration.ofMillis(750);
 
     final SimClock clock;
     final Weakening weakening;
@@ -54,6 +59,9 @@ final class SimWriter {
     final List<SimLog> all = new ArrayList<>();
     final List<SimTransaction> committed = new ArrayList<>();
     boolean producing = true;
+    /** How often a transaction reads or writes another application's partitions. */
+    double mingling;
+
     int holds;
 
     private final List<MarkerGate<SimTransaction>> gates = new ArrayList<>();
@@ -64,13 +72,13 @@ final class SimWriter {
     SimWriter(SimClock clock, Weakening weakening) {
         this.clock = clock;
         this.weakening = weakening;
-        outputs = topic("output", new UUID(0, 1), 4);
+        outputs = topic("output", new UUID(0, 1), 3 * APPLICATIONS);
         input = topic("input", new UUID(0, 2), 1).get(0);
         bystander = topic("bystander", new UUID(0, 3), 1).get(0);
         offsets = topic("offsets", Shadow.OFFSETS.pointId(), 1).get(0);
         transactionLogs = topic("transactions", Shadow.TRANSACTIONS.pointId(), 2);
         IntStream.range(0, BROKERS)
-                .forEach(broker -> gates.add(new MarkerGate<>(clock::nanos, link -> MarkerGate.Passage.ALL)));
+                .forEach(broker -> gates.add(new MarkerGate<>(clock::nanos, link -> MarkerGate.Passage.ALL, transaction -> transactionLog(transaction).isSettled())));
         transactionLogs.forEach(log -> coordinators.put(log, new SimCoordinator(this, log, gates.get(log.leader))));
         driversLayout = currentLayout();
         clock.repeatWithin(600, () -> driversLayout = currentLayout());
@@ -85,6 +93,15 @@ final class SimWriter {
 
     SimLog log(PartitionId partition) {
         return all.stream().filter(log -> log.id.equals(partition)).findAny().orElseThrow();
+    }
+
+    /** Producers of both applications share each transaction log. */
+    static int application(int producer) {
+        return producer * APPLICATIONS / PRODUCERS;
+    }
+
+    List<SimLog> outputsOf(int application) {
+        return outputs.subList(3 * application, 3 * application + 3);
     }
 
     SimLog transactionLog(SimTransaction transaction) {
@@ -162,21 +179,18 @@ final class SimWriter {
         if (!producing) {
             return;
         }
-        List<SimLog> partitions = new ArrayList<>(outputs);
+        List<SimLog> partitions = new ArrayList<>(clock.random.nextDouble() < mingling ? outputs : outputsOf(application(producer)));
         Collections.shuffle(partitions, clock.random);
         partitions.subList(clock.random.nextInt(1, 4), partitions.size()).clear();
         boolean consumes = clock.random.nextInt(4) == 0;
         if (consumes) {
             partitions.add(offsets);
         }
-        SimLog source = clock.any(outputs);
-        List<SimTransaction> reads =
-                source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
-                        .filter(entry -> entry.kind == Kind.COMMIT)
-                        .map(entry -> entry.transaction)
-                        .toList();
-        SimTransaction transaction = new SimTransaction(
-                producer, clock.random.nextInt(7) > 0, partitions, reads, consumes ? input.highWatermark : 0);
+        SimLog source = clock.any(clock.random.nextDouble() < mingling ? outputs : outputsOf(application(producer)));
+        List<SimTransaction> reads = !consumes ? List.of() : source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
+                .filter(entry -> entry.kind == Kind.COMMIT).map(entry -> entry.transaction).toList();
+        Map<SimLog, Integer> inputs = consumes ? Map.of(input, input.highWatermark, source, source.highWatermark) : Map.of();
+        SimTransaction transaction = new SimTransaction(producer, clock.random.nextInt(7) > 0, partitions, reads, inputs);
         active.put(producer, transaction);
         Set<SimLog> unwritten = new HashSet<>(partitions);
         partitions.forEach(partition -> partition.write(Kind.DATA, transaction, () -> true, () -> {
@@ -242,16 +256,15 @@ final class SimWriter {
                         && !coordinator(log(led.partition())).isLoaded())) {
             throw new NoAnswer("loading");
         }
-        CompletableFuture<Void> landing = weakening == Weakening.NO_DRAIN
-                ? CompletableFuture.completedFuture(null)
-                : gate.landing(LINK.id(), false);
-        clock.schedule(LANDING_LIMIT, () -> landing.completeExceptionally(new NoAnswer("a commit is stuck")));
-        return landing.thenApplyAsync(landed -> commits(logs), clock);
+        MarkerGate.Landing<SimTransaction> landing = gate.landing(LINK.id(), false);
+        clock.schedule(weakening == Weakening.NO_DRAIN ? Duration.ZERO : MarkerGate.STUCK_AFTER, () -> landing.expected().complete(null));
+        boolean naming = weakening != Weakening.NO_DRAIN && weakening != Weakening.STUCK_COMMIT_UNNAMED;
+        return landing.expected().thenApplyAsync(landed -> commits(logs, naming ? landing.stillInFlight() : List.of()), clock);
     }
 
-    private Commits commits(List<Led> logs) {
+    private Commits commits(List<Led> logs, List<SimTransaction> stuck) {
         Marks marks = marks(logs);
-        Map<String, Set<Integer>> written = new HashMap<>();
+        List<Commit> completed = new ArrayList<>();
         boolean known = true;
         for (Led led : logs) {
             Mark mark = marks.byPartition().get(led.partition());
@@ -259,9 +272,11 @@ final class SimWriter {
             if (mark == null) {
                 throw new NoAnswer("short of replicas");
             }
-            known &= since == null || coordinator(log(led.partition())).collect(since.offset(), mark.offset(), written);
+            List<Commit> found = since == null ? List.of() : coordinator(log(led.partition())).completedBetween(since.offset(), mark.offset());
+            known &= found != null;
+            completed.addAll(found == null ? List.of() : found);
         }
-        return new Commits(marks, known ? written : null);
+        return new Commits(marks, known ? completed : null, stuck.stream().map(each -> SimCoordinator.describe(each, transactionLog(each))).toList());
     }
 
     private Marks marks(List<Led> partitions) {
@@ -271,6 +286,8 @@ final class SimWriter {
             Mark deposed = log.deposed.get(led.leaderEpoch());
             if (deposed != null) {
                 marks.put(log.id, deposed);
+            } else if (log.offline) {
+                continue;
             } else if (log.isSettled() || weakening == Weakening.LAGGING_HIGH_WATERMARK) {
                 marks.put(log.id, log.markAt(log.highWatermark));
             }
@@ -285,13 +302,10 @@ final class SimWriter {
         if (logs.get(0).leaderEpoch() != offsets.epoch) {
             throw new NoAnswer("not the leader");
         }
-        OptionalInt read = offsets.entries.subList(from, offsets.highWatermark).stream()
-                .filter(entry -> entry.kind == Kind.DATA)
-                .mapToInt(entry -> entry.transaction.inputOffset)
-                .max();
-        return new Inputs(
-                read.isEmpty() || weakening == Weakening.INPUTS_IGNORED
-                        ? Map.of()
-                        : Map.of(input.topic, Map.of(0, (long) read.getAsInt())));
+        return new Inputs(offsets.entries.subList(from, offsets.highWatermark).stream()
+                .filter(entry -> entry.kind == Kind.DATA && weakening != Weakening.INPUTS_IGNORED)
+                .flatMap(entry -> entry.transaction.inputs.entrySet().stream()
+                        .map(read -> new Input(0, entry.transaction.producer, read.getKey().topic, read.getKey().id.index(), read.getValue())))
+                .toList());
     }
 }

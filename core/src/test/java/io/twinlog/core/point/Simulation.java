@@ -1,5 +1,7 @@
 package io.twinlog.core.point;
 
+import java.util.stream.IntStream;
+
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.SimLog.Kind;
 import java.time.Duration;
@@ -37,6 +39,7 @@ final class Simulation {
         SimClock clock = simulation.clock;
         boolean unclean = weakening == Weakening.COVER_BY_OFFSET || (weakening == Weakening.NONE && seed % 2 == 1);
         clock.faulty = true;
+        simulation.writer.mingling = clock.any(List.of(0.0, 0.02, 0.2, 1.0));
         clock.repeatWithin(500, () -> simulation.injectFault(unclean));
         Optional<String> broken = simulation.run(Duration.ofSeconds(10));
         clock.faulty = false;
@@ -53,6 +56,13 @@ final class Simulation {
         return broken;
     }
 
+    void runUntilACommitIsDecidedFor(SimLog partition) {
+        while (writer.transactionLogs.stream().map(log -> log.entries.get(log.entries.size() - 1))
+                .noneMatch(last -> last.kind == Kind.PREPARED && last.transaction.commit && last.transaction.partitions.contains(partition))) {
+            clock.run(Duration.ofMillis(1));
+        }
+    }
+
     /** The transactions that a failover would keep now. */
     Set<SimTransaction> survivors() {
         return failOver().values().stream().flatMap(Set::stream).collect(Collectors.toSet());
@@ -67,11 +77,12 @@ final class Simulation {
             case 0 -> standby.changeDriver();
             case 1, 2 -> {
                 log.mirrorStopped = true;
-                clock.within(1500, () -> log.mirrorStopped = false);
+                clock.within(4000, () -> log.mirrorStopped = false);
             }
             case 3 -> {
                 log.stuck = true;
-                clock.within(1000, () -> log.stuck = false);
+                log.offline = clock.random.nextBoolean();
+                clock.within(3000, () -> log.stuck = log.offline = false);
             }
             case 4, 5 -> writer.elect(clock.any(writer.transactionLogs), false);
             default -> writer.elect(log, unclean && writer.outputs.contains(log) && clock.random.nextBoolean());
@@ -96,7 +107,7 @@ final class Simulation {
         Set<SimTransaction> completed = completedBelowPoint();
         List<SimTransaction> sound =
                 survivors.stream().filter(each -> !each.damaged).toList();
-        for (SimLog log : kept.keySet()) {
+        for (SimLog log : writer.outputs) {
             seenByReaders.addAll(log.committedBelow(
                     Long.MAX_VALUE,
                     weakening == Weakening.READERS_NOT_HELD
@@ -115,7 +126,7 @@ final class Simulation {
                 .anyMatch(read -> !read.damaged && !survivors.contains(read))) {
             return Optional.of("kept a transaction that read a lost one");
         }
-        if (sound.stream().anyMatch(each -> each.inputOffset > writer.input.copy.size())) {
+        if (sound.stream().anyMatch(each -> each.inputs.getOrDefault(writer.input, 0) > writer.input.copy.size())) {
             return Optional.of("kept a transaction whose input was lost");
         }
         if (seenByReaders.stream().anyMatch(each -> !each.damaged && !survivors.contains(each))) {
@@ -129,15 +140,16 @@ final class Simulation {
 
     private Map<SimLog, Set<SimTransaction>> failOver() {
         Map<SimLog, Set<SimTransaction>> kept = new HashMap<>();
-        Stream.concat(writer.outputs.stream(), Stream.of(writer.offsets))
-                .forEach(log -> kept.put(log, log.committedBelow(kept(log).cutOffset(), Long.MAX_VALUE)));
+        writer.outputs.forEach(log -> kept.put(log, log.committedBelow(kept(log).cutOffset(), Long.MAX_VALUE)));
+        kept.put(writer.offsets, coveredIn(writer.offsets, Kind.COMMIT).collect(Collectors.toSet()));
         return kept;
     }
 
     private Kept kept(SimLog log) {
         int from = uncoveredFrom(log);
         if (from < log.trail.knownFrom()) {
-            throw new AssertionError("The point is too far back for the trail");
+            // A broker would read the log, and hold its readers at the mark's stable offset.
+            return new Kept(IntStream.range(from, log.copy.size()).filter(offset -> log.copy.get(offset).kind == Kind.COMMIT).findFirst().orElseThrow(), 0);
         }
         return weakening == Weakening.NO_POINT ? Kept.ALL : log.trail.kept(from);
     }
@@ -153,10 +165,18 @@ final class Simulation {
     }
 
     private Set<SimTransaction> completedBelowPoint() {
-        return writer.transactionLogs.stream()
-                .flatMap(log -> log.copy.subList(0, uncoveredFrom(log)).stream())
-                .filter(entry -> entry.kind == Kind.COMPLETED && entry.transaction.commit && !entry.transaction.damaged)
-                .map(entry -> entry.transaction)
-                .collect(Collectors.toSet());
+        return writer.transactionLogs.stream().flatMap(log -> coveredIn(log, Kind.COMPLETED)).filter(each -> each.commit && !each.damaged).collect(Collectors.toSet());
+    }
+
+    /** A coordinator's log is not cut, but judged record by record. */
+    private Stream<SimTransaction> coveredIn(SimLog log, Kind kind) {
+        Map<Integer, Mark> lanes = new HashMap<>();
+        return IntStream.range(0, log.copy.size())
+                .filter(offset -> {
+                    SimLog.Entry entry = log.copy.get(offset);
+                    Mark mark = lanes.computeIfAbsent(entry.transaction.producer, producer -> standby.durable.markOfLane(log.id, weakening == Weakening.LANES_IGNORED ? -1 : producer));
+                    return entry.kind == kind && (weakening == Weakening.NO_POINT || mark.covers(offset, entry.epoch));
+                })
+                .mapToObj(offset -> log.copy.get(offset).transaction);
     }
 }

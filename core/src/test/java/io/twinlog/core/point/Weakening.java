@@ -9,6 +9,10 @@ enum Weakening {
     NO_HOLD,
     /** Coordinators do not wait for the commits in flight. */
     NO_DRAIN,
+    /** Coordinators stop waiting for a commit that is stuck, without saying so. */
+    STUCK_COMMIT_UNNAMED,
+    /** The offsets and the outcome of a commit that is held back follow their log's mark. */
+    LANES_IGNORED,
     /** Coordinators say that their hold lasted even if it ran out. */
     HOLD_UNCONFIRMED,
     /** A commit that a new coordinator finds half written is held like a new one. */

@@ -1,0 +1,37 @@
+package io.twinlog.core.point;
+
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Commits of one round that can only be kept together. A cut keeps a prefix of each partition, so commits that share
+ * a partition or a producer are one bundle, and so is a commit with the one whose output it read.
+ *
+ * @param members the partitions and {@link Lanes lanes} that they wrote; a partition that the round could not mark
+ *     leaves the bundle open until a later one does
+ * @param inputs how far they had read other partitions; the epochs are not known
+ * @param stuck whether one of them has yet to write all its markers
+ */
+public record Bundle(Set<PartitionId> members, Positions inputs, boolean stuck) {
+    static Bundle union(List<Bundle> bundles) {
+        Set<PartitionId> members = new HashSet<>();
+        Map<PartitionId, Position> inputs = new HashMap<>();
+        for (Bundle bundle : bundles) {
+            members.addAll(bundle.members);
+            bundle.inputs.byPartition().forEach((partition, read) -> inputs.merge(partition, read, Bundle::further));
+        }
+        // The mark of a member lies above what was read of it.
+        inputs.keySet().removeAll(members);
+        return new Bundle(members, new Positions(inputs), bundles.stream().anyMatch(Bundle::stuck));
+    }
+
+    static Position further(Position one, Position other) {
+        return one.offset() >= other.offset() ? one : other;
+    }
+}

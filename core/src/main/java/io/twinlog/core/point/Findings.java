@@ -1,0 +1,103 @@
+package io.twinlog.core.point;
+
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.PointCalls.Commit;
+import io.twinlog.core.point.PointCalls.Commits;
+import io.twinlog.core.point.PointCalls.Input;
+import io.twinlog.core.point.PointCalls.Inputs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What the coordinators and leaders have told one round. */
+final class Findings {
+    final Map<PartitionId, Mark> required = new HashMap<>();
+    final Map<PartitionId, Mark> optional = new HashMap<>();
+    private final List<Commit> completed = new ArrayList<>();
+    private final List<Input> inputs = new ArrayList<>();
+    private List<Commit> stuck = List.of();
+    private boolean whole;
+
+    Findings(boolean whole) {
+        this.whole = whole;
+    }
+
+    /** Whether every partition has to be marked, because it is not known which ones commits wrote. */
+    boolean isWhole() {
+        return whole;
+    }
+
+    void addCommits(List<Commits> answers) {
+        stuck = answers.stream().flatMap(commits -> commits.stuck().stream()).toList();
+        for (Commits commits : answers) {
+            required.putAll(commits.marks().byPartition());
+            List<Commit> found = commits.completed();
+            whole |= found == null;
+            completed.addAll(found == null ? List.of() : found);
+        }
+        if (whole && !stuck.isEmpty()) {
+            throw new NoAnswer("the commit of producer " + stuck.get(0).producerId() + " to "
+                    + String.join(", ", new TreeSet<>(stuck.get(0).partitions().keySet())) + " cannot finish");
+        }
+    }
+
+    /** False if some could not be told. */
+    boolean addInputs(List<Inputs> answers) {
+        answers.stream().map(Inputs::inputs).filter(Objects::nonNull).forEach(inputs::addAll);
+        return answers.stream().allMatch(answer -> answer.inputs() != null);
+    }
+
+    boolean hasStuck() {
+        return !stuck.isEmpty();
+    }
+
+    /** The partitions that completed commits wrote, the offsets logs among them. */
+    Set<PartitionId> written(Layout layout) {
+        return completed.stream().flatMap(commit -> partitions(layout, commit)).collect(Collectors.toSet());
+    }
+
+    PointDelta delta(Layout layout, Set<PartitionId> gone, long heldMs) {
+        List<Bundle> each = new ArrayList<>();
+        completed.forEach(commit -> addBundle(each, layout, commit, false));
+        stuck.forEach(commit -> addBundle(each, layout, commit, true));
+        for (Input input : inputs) {
+            PartitionId partition = layout.find(input.topic(), input.partition());
+            if (partition != null) {
+                PartitionId lane = Lanes.of(new PartitionId(Shadow.OFFSETS.pointId(), input.log()), input.producerId());
+                each.add(new Bundle(Set.of(lane), new Positions(Map.of(partition, new Position(input.offset(), -1))), false));
+            }
+        }
+        List<Bundle> bundles = Overlaps.group(each, Bundle::members, bundle -> bundle.inputs().byPartition().keySet(), bundle -> true)
+                .stream().map(Bundle::union).toList();
+        return new PointDelta(new Marks(required), new Marks(optional), whole ? null : bundles, gone, heldMs);
+    }
+
+    private static void addBundle(List<Bundle> bundles, Layout layout, Commit commit, boolean stuck) {
+        Set<PartitionId> members = partitions(layout, commit)
+                .map(partition -> Layout.isLog(partition) ? Lanes.of(partition, commit.producerId()) : partition)
+                .collect(Collectors.toCollection(HashSet::new));
+        if (!members.isEmpty()) {
+            PartitionId log = new PartitionId(Shadow.TRANSACTIONS.pointId(), commit.log());
+            members.add(Lanes.of(log, commit.producerId()));
+            members.add(Lanes.of(log, commit.nextProducerId()));
+            bundles.add(new Bundle(members, Positions.NONE, stuck));
+        }
+    }
+
+    private static Stream<PartitionId> partitions(Layout layout, Commit commit) {
+        return commit.partitions().entrySet().stream()
+                .flatMap(topic -> topic.getValue().stream().map(index -> layout.find(topic.getKey(), index)))
+                .filter(Objects::nonNull);
+    }
+}
