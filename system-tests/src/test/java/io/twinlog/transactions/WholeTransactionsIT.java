@@ -114,7 +114,8 @@ class WholeTransactionsIT {
             producer.beginTransaction();
             producer.send(new ProducerRecord<>("fragile", 0, "stuck", "debit"));
             producer.send(new ProducerRecord<>("fragile", 1, "stuck", "credit"));
-            producer.sendOffsetsToTransaction(Map.of(new TopicPartition("linked", 0), new OffsetAndMetadata(2)), group());
+            producer.sendOffsetsToTransaction(
+                    Map.of(new TopicPartition("linked", 0), new OffsetAndMetadata(2)), group());
             producer.flush();
             sandbox.kill(doomed.name());
             producer.commitTransaction();
@@ -124,11 +125,20 @@ class WholeTransactionsIT {
 
             assertThat(fragile.toEnd().seen()).isEmpty();
             assertThat(standbyOffset()).isEqualTo(1);
-            Await.until(LIMIT, () -> sandbox.twinlog(WEST, "status").path("problems").toString().contains("fragile-0"), () -> "The status does not name the partition.");
+            Await.until(
+                    LIMIT,
+                    () -> sandbox.twinlog(WEST, "status")
+                            .path("problems")
+                            .toString()
+                            .contains("fragile-0"),
+                    () -> "The status does not name the partition.");
 
             sandbox.start(doomed.name());
 
-            Await.until(LIMIT, () -> fragile.toEnd().seen().contains("stuck") && standbyOffset() == 2, () -> "The commit never followed.");
+            Await.until(
+                    LIMIT,
+                    () -> fragile.toEnd().seen().contains("stuck") && standbyOffset() == 2,
+                    () -> "The commit never followed.");
         }
     }
 
@@ -225,8 +235,13 @@ class WholeTransactionsIT {
 
     private long standbyOffset() {
         try (Admin admin = admin(WEST)) {
-            return admin.listConsumerGroupOffsets(group().groupId()).partitionsToOffsetAndMetadata().toCompletionStage().toCompletableFuture().join()
-                    .getOrDefault(new TopicPartition("linked", 0), new OffsetAndMetadata(0)).offset();
+            return admin.listConsumerGroupOffsets(group().groupId())
+                    .partitionsToOffsetAndMetadata()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .getOrDefault(new TopicPartition("linked", 0), new OffsetAndMetadata(0))
+                    .offset();
         }
     }
 

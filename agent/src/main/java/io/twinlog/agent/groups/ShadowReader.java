@@ -51,7 +51,10 @@ final class ShadowReader {
         LogTail.Chunk chunk = tail.next(reachedEnd ? wait : Duration.ZERO);
         chunk.batches().forEach(this::apply);
         Coverage coverage = broker.service(Coverage.class);
-        ledger.release(marker -> covers(link, marker), (producerId, marker) -> coverage.coversCommit(link, inPoint, producerId, marker.offset(), marker.leaderEpoch()));
+        ledger.release(
+                marker -> covers(link, marker),
+                (producerId, marker) ->
+                        coverage.coversCommit(link, inPoint, producerId, marker.offset(), marker.leaderEpoch()));
         if (chunk.restarted() || ledger.isOutdated()) {
             tail = fromStart.get();
             ledger = new GroupLedger<>();

@@ -125,7 +125,8 @@ final class Cleaning {
         long low = lineage.start();
         for (long high = log.lastStableOffset(); low < high; ) {
             long middle = (low + high) >>> 1;
-            if (coverage.coversEveryCommit(link, id, middle, lineage.position(middle + 1).leaderEpoch())) {
+            if (coverage.coversEveryCommit(
+                    link, id, middle, lineage.position(middle + 1).leaderEpoch())) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -1,9 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.point.MarkerGate;
-import java.util.ArrayList;
-import java.util.Collection;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -14,6 +10,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.CompletedCommits;
 import io.twinlog.core.point.Mark;
+import io.twinlog.core.point.MarkerGate;
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.Marks;
 import io.twinlog.core.point.PointCalls.Commit;
@@ -25,15 +22,15 @@ import io.twinlog.core.point.PointCalls.Released;
 import io.twinlog.core.point.PointCalls.SurveyCommits;
 import io.twinlog.core.point.Round;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.Record;
@@ -124,9 +121,13 @@ final class CoordinatorCalls {
     }
 
     /** Returns those that are stuck. */
-    private List<Markers.Decided> awaitLanding(Link link, boolean abortsToo) throws InterruptedException, ExecutionException {
-        MarkerGate.Landing<Markers.Decided> landing = markers.gate().landing(link.spec().id(), abortsToo);
-        landing.expected().completeOnTimeout(null, MarkerGate.STUCK_AFTER.toNanos(), TimeUnit.NANOSECONDS).get();
+    private List<Markers.Decided> awaitLanding(Link link, boolean abortsToo)
+            throws InterruptedException, ExecutionException {
+        MarkerGate.Landing<Markers.Decided> landing =
+                markers.gate().landing(link.spec().id(), abortsToo);
+        landing.expected()
+                .completeOnTimeout(null, MarkerGate.STUCK_AFTER.toNanos(), TimeUnit.NANOSECONDS)
+                .get();
         return landing.stillInFlight();
     }
 
@@ -158,12 +159,16 @@ final class CoordinatorCalls {
             marks.put(led.partition(), mark);
             Mark since = led.since();
             if (known && since != null) {
-                List<Commit> found = CompletedCommits.between(new CommitRecords(log.log()), Logs.uncoveredFrom(log.log(), since), mark.offset());
+                List<Commit> found = CompletedCommits.between(
+                        new CommitRecords(log.log()), Logs.uncoveredFrom(log.log(), since), mark.offset());
                 known = found != null;
                 completed.addAll(found == null ? List.of() : found);
             }
         }
-        return new Commits(new Marks(marks), known ? completed : null, stuck.stream().map(this::describe).toList());
+        return new Commits(
+                new Marks(marks),
+                known ? completed : null,
+                stuck.stream().map(this::describe).toList());
     }
 
     private Commit describe(Markers.Decided decided) {
@@ -172,7 +177,9 @@ final class CoordinatorCalls {
     }
 
     private static Map<String, List<Integer>> byTopic(Collection<TopicPartition> partitions) {
-        return partitions.stream().collect(Collectors.groupingBy(TopicPartition::topic, Collectors.mapping(TopicPartition::partition, Collectors.toList())));
+        return partitions.stream()
+                .collect(Collectors.groupingBy(
+                        TopicPartition::topic, Collectors.mapping(TopicPartition::partition, Collectors.toList())));
     }
 
     private record CommitRecords(UnifiedLog log) implements CompletedCommits.Log {
@@ -187,13 +194,20 @@ final class CoordinatorCalls {
         }
 
         private void tell(CompletedCommits reader, Record record) {
-            if (!record.hasKey() || !(TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord entry)) {
+            if (!record.hasKey()
+                    || !(TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord entry)) {
                 return;
             }
             TransactionMetadata transaction = entry.metadata();
             long producerId = transaction.producerId();
             if (transaction.state() == TransactionState.PREPARE_COMMIT) {
-                reader.prepared(entry.transactionId(), new Commit(log.topicPartition().partition(), producerId, producerId, byTopic(transaction.topicPartitions())));
+                reader.prepared(
+                        entry.transactionId(),
+                        new Commit(
+                                log.topicPartition().partition(),
+                                producerId,
+                                producerId,
+                                byTopic(transaction.topicPartitions())));
             } else if (transaction.state() == TransactionState.COMPLETE_COMMIT) {
                 reader.completed(record.offset(), entry.transactionId(), producerId);
             }

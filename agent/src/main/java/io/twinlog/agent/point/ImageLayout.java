@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;

@@ -1,7 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.point.PointCalls.Input;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
@@ -13,6 +11,7 @@ import io.twinlog.core.point.Layout;
 import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.Marks;
 import io.twinlog.core.point.PointCalls.AwaitMarks;
+import io.twinlog.core.point.PointCalls.Input;
 import io.twinlog.core.point.PointCalls.Inputs;
 import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.ListInputs;
@@ -94,7 +93,9 @@ final class LeaderCalls {
                 return new Inputs(null);
             }
         }
-        return new Inputs(offsets.entrySet().stream().map(read -> read.getKey().at(read.getValue())).toList());
+        return new Inputs(offsets.entrySet().stream()
+                .map(read -> read.getKey().at(read.getValue()))
+                .toList());
     }
 
     private void addInput(Map<Input, Long> offsets, int log, long producerId, Record record) {

@@ -1,14 +1,12 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.link.Shadow;
-import kafka.cluster.Partition;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.MarkerGate;
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.MarkerGate.Passage;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.TransactionResult;
@@ -37,10 +36,24 @@ final class Markers {
             int coordinatorEpoch,
             TransactionResult result,
             TransactionMetadata transaction,
-            TxnTransitMetadata completion, long producerId, List<TopicPartition> partitions) {
+            TxnTransitMetadata completion,
+            long producerId,
+            List<TopicPartition> partitions) {
         /** Copies what Kafka changes as the markers land. */
-        static Decided of(TransactionMarkerChannelManager channel, int coordinatorEpoch, TransactionResult result, TransactionMetadata transaction, TxnTransitMetadata completion) {
-            return transaction.inLock(() -> new Decided(channel, coordinatorEpoch, result, transaction, completion, transaction.producerId(), List.copyOf(transaction.topicPartitions())));
+        static Decided of(
+                TransactionMarkerChannelManager channel,
+                int coordinatorEpoch,
+                TransactionResult result,
+                TransactionMetadata transaction,
+                TxnTransitMetadata completion) {
+            return transaction.inLock(() -> new Decided(
+                    channel,
+                    coordinatorEpoch,
+                    result,
+                    transaction,
+                    completion,
+                    transaction.producerId(),
+                    List.copyOf(transaction.topicPartitions())));
         }
     }
 
@@ -129,8 +142,12 @@ final class Markers {
     }
 
     private boolean isReplicated(Decided decided) {
-        scala.Option<Partition> log = broker.server().replicaManager().onlinePartition(new TopicPartition(Shadow.TRANSACTIONS.sourceTopic(), coordinator.logOf(decided.transaction())));
-        return log.isDefined() && log.get().leaderLogIfLocal().exists(local -> new LedLog(log.get(), local).isSettled());
+        scala.Option<Partition> log = broker.server()
+                .replicaManager()
+                .onlinePartition(new TopicPartition(
+                        Shadow.TRANSACTIONS.sourceTopic(), coordinator.logOf(decided.transaction())));
+        return log.isDefined()
+                && log.get().leaderLogIfLocal().exists(local -> new LedLog(log.get(), local).isSettled());
     }
 
     /** False once the transaction has completed, or has been loaded anew here or elsewhere. */

@@ -138,19 +138,28 @@ final class StandbyPoints {
         PointFollower.Progress progress = follower.progress();
         Duration age = progress.age();
         Duration restAge = progress.restAge();
-        report.syncs().add(new SyncHealth("recovery_point", restAge == null ? null : restAge.toMillis(), progress.lastError()));
+        report.syncs()
+                .add(new SyncHealth(
+                        "recovery_point", restAge == null ? null : restAge.toMillis(), progress.lastError()));
         if (age != null && restAge != null) {
             report.figures().put("recovery_point_age_ms", age.toMillis());
             report.figures().put("recovery_point_rest_age_ms", restAge.toMillis());
-            report.figures().put("held_back_partitions", (long) progress.heldBack().size());
+            report.figures()
+                    .put("held_back_partitions", (long) progress.heldBack().size());
             report.figures().put("commit_hold_ms", progress.heldMs());
         }
-        boolean stalled = restAge == null ? progress.lastError() != null || !progress.waitingFor().isEmpty() : restAge.toMillis() > STALE_MS;
+        boolean stalled = restAge == null
+                ? progress.lastError() != null || !progress.waitingFor().isEmpty()
+                : restAge.toMillis() > STALE_MS;
         if (stalled || (age != null && age.toMillis() > STALE_MS)) {
             String where = stalled ? "" : " in " + follower.describe(progress.heldBack());
-            report.problems().add(new Problem(stalled ? "recovery_point_stalled" : "commits_held_back", false,
-                    "The recovery point is not advancing" + where + ": " + obstacle(follower) + ".",
-                    "Repair that; until then a failover aborts the transactions that have committed there since."));
+            report.problems()
+                    .add(
+                            new Problem(
+                                    stalled ? "recovery_point_stalled" : "commits_held_back",
+                                    false,
+                                    "The recovery point is not advancing" + where + ": " + obstacle(follower) + ".",
+                                    "Repair that; until then a failover aborts the transactions that have committed there since."));
         }
     }
 

@@ -136,7 +136,9 @@ public final class Handover implements Component {
                 return ours == null ? null : ours.with(ours.id().unconfirmed());
             }
             Entry last = ours == null || logged.entry().id().supersedesKept() ? logged.entry() : ours;
-            boolean survived = !lossy || coverage.coversCommit(link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch());
+            boolean survived = !lossy
+                    || coverage.coversCommit(
+                            link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch());
             return last.with(last.id().carried(exact, survived));
         });
     }

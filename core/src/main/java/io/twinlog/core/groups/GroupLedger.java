@@ -89,7 +89,8 @@ public final class GroupLedger<R> {
      */
     public void release(Predicate<Position> covered, BiPredicate<Long, Position> survives) {
         heldBack.forEach((producerId, transactions) -> {
-            while (!transactions.isEmpty() && survives.test(producerId, transactions.peek().marker())) {
+            while (!transactions.isEmpty()
+                    && survives.test(producerId, transactions.peek().marker())) {
                 transactions.remove().offsets().forEach(this::put);
                 heldBackCount--;
             }
@@ -100,7 +101,8 @@ public final class GroupLedger<R> {
             long producerId = transaction.producerId();
             if (!heldBack.containsKey(producerId) && survives.test(producerId, transaction.marker())) {
                 transaction.offsets().forEach(this::put);
-            } else if (overflowedProducers.contains(producerId) || (heldBackCount >= MAX_DECIDED && heldBack.containsKey(producerId))) {
+            } else if (overflowedProducers.contains(producerId)
+                    || (heldBackCount >= MAX_DECIDED && heldBack.containsKey(producerId))) {
                 overflowedProducers.add(producerId);
             } else {
                 heldBack.computeIfAbsent(producerId, id -> new ArrayDeque<>()).add(transaction);

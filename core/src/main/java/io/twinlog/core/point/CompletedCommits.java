@@ -2,13 +2,10 @@ package io.twinlog.core.point;
 
 import io.twinlog.core.point.PointCalls.Commit;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads from a transaction log which commits completed in a stretch of it. The log outlives its

@@ -75,11 +75,19 @@ final class Findings {
             PartitionId partition = layout.find(input.topic(), input.partition());
             if (partition != null) {
                 PartitionId lane = Lanes.of(new PartitionId(Shadow.OFFSETS.pointId(), input.log()), input.producerId());
-                each.add(new Bundle(Set.of(lane), new Positions(Map.of(partition, new Position(input.offset(), -1))), false));
+                each.add(new Bundle(
+                        Set.of(lane), new Positions(Map.of(partition, new Position(input.offset(), -1))), false));
             }
         }
-        List<Bundle> bundles = Overlaps.group(each, Bundle::members, bundle -> bundle.inputs().byPartition().keySet(), bundle -> true)
-                .stream().map(Bundle::union).toList();
+        List<Bundle> bundles =
+                Overlaps.group(
+                                each,
+                                Bundle::members,
+                                bundle -> bundle.inputs().byPartition().keySet(),
+                                bundle -> true)
+                        .stream()
+                        .map(Bundle::union)
+                        .toList();
         return new PointDelta(new Marks(required), new Marks(optional), whole ? null : bundles, gone, heldMs);
     }
 

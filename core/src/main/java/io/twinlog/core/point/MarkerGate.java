@@ -55,7 +55,10 @@ public final class MarkerGate<T> {
         }
 
         public List<T> stillInFlight() {
-            return flights.stream().filter(flight -> !flight.landed().isDone()).map(flight -> flight.ending().markers()).toList();
+            return flights.stream()
+                    .filter(flight -> !flight.landed().isDone())
+                    .map(flight -> flight.ending().markers())
+                    .toList();
         }
     }
 
@@ -126,9 +129,12 @@ public final class MarkerGate<T> {
     }
 
     public synchronized Landing<T> landing(UUID link, boolean abortsToo) {
-        return new Landing<>(inFlight.values().stream()
-                .filter(flight -> flight.ending().links().contains(link) && (abortsToo || flight.ending().commit()))
-                .toList(), nanos.getAsLong());
+        return new Landing<>(
+                inFlight.values().stream()
+                        .filter(flight -> flight.ending().links().contains(link)
+                                && (abortsToo || flight.ending().commit()))
+                        .toList(),
+                nanos.getAsLong());
     }
 
     /** What is waiting or in flight. */
@@ -138,7 +144,8 @@ public final class MarkerGate<T> {
     }
 
     private void takeOff(Ending<T> ending) {
-        inFlight.computeIfAbsent(ending.transactionalId(), id -> new Flight<>(ending, nanos.getAsLong(), new CompletableFuture<>()));
+        inFlight.computeIfAbsent(
+                ending.transactionalId(), id -> new Flight<>(ending, nanos.getAsLong(), new CompletableFuture<>()));
     }
 
     private boolean mayPass(Ending<T> ending) {

@@ -28,7 +28,10 @@ final class Overlaps {
      * @param writes whether a thing's members hold output of its own that a reader depends on
      */
     static <T> Collection<List<T>> group(
-            List<T> things, Function<T, Set<PartitionId>> members, Function<T, Set<PartitionId>> reads, Predicate<T> writes) {
+            List<T> things,
+            Function<T, Set<PartitionId>> members,
+            Function<T, Set<PartitionId>> reads,
+            Predicate<T> writes) {
         Overlaps overlaps = new Overlaps(things.size());
         Map<PartitionId, Integer> owners = new HashMap<>();
         Set<PartitionId> written = new HashSet<>();

@@ -54,7 +54,8 @@ final class PendingBundle {
     }
 
     /** @param logsBefore the marks of the coordinators' logs in the round before */
-    static PendingBundle of(Bundle bundle, Map<PartitionId, Mark> marks, Map<PartitionId, Mark> logsBefore, long sinceNanos) {
+    static PendingBundle of(
+            Bundle bundle, Map<PartitionId, Mark> marks, Map<PartitionId, Mark> logsBefore, long sinceNanos) {
         PendingBundle pending = new PendingBundle(sinceNanos);
         for (PartitionId member : bundle.members()) {
             if (Lanes.isLane(member)) {
@@ -73,7 +74,8 @@ final class PendingBundle {
 
     /** Unites those that overlap. The list is in the order of the rounds. */
     static List<PendingBundle> merge(List<PendingBundle> bundles) {
-        return Overlaps.group(bundles, bundle -> bundle.members, bundle -> bundle.reads, bundle -> bundle.hasCommits).stream()
+        return Overlaps.group(bundles, bundle -> bundle.members, bundle -> bundle.reads, bundle -> bundle.hasCommits)
+                .stream()
                 .map(PendingBundle::unite)
                 .collect(Collectors.toCollection(ArrayList::new));
     }
@@ -92,14 +94,16 @@ final class PendingBundle {
     }
 
     void forget(Set<PartitionId> gone) {
-        Stream.of(members, marks.keySet(), unmarked, missing, missingInputs.keySet()).forEach(set -> set.removeAll(gone));
+        Stream.of(members, marks.keySet(), unmarked, missing, missingInputs.keySet())
+                .forEach(set -> set.removeAll(gone));
     }
 
     private static PendingBundle unite(List<PendingBundle> group) {
         if (group.size() == 1) {
             return group.get(0);
         }
-        PendingBundle united = new PendingBundle(group.stream().filter(each -> each.hasCommits).findFirst().orElse(group.get(0)).sinceNanos);
+        PendingBundle united = new PendingBundle(
+                group.stream().filter(each -> each.hasCommits).findFirst().orElse(group.get(0)).sinceNanos);
         group.forEach(united::absorb);
         return united;
     }

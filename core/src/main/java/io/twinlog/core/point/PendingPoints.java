@@ -77,16 +77,21 @@ final class PendingPoints {
         Point point = points.getLast();
         point.askedAtNanos = askedAtNanos;
         Map<PartitionId, Mark> required = delta.required().byPartition();
-        delta.optional().byPartition().forEach((partition, mark) -> fresh.add(PendingBundle.optional(partition, mark, sinceNanos)));
+        delta.optional()
+                .byPartition()
+                .forEach((partition, mark) -> fresh.add(PendingBundle.optional(partition, mark, sinceNanos)));
         List<Bundle> bundles = delta.bundles();
         if (bundles == null) {
             fresh.add(PendingBundle.whole(required, sinceNanos));
         } else {
             bundles.forEach(bundle -> fresh.add(PendingBundle.of(bundle, required, logs, sinceNanos)));
-            append(point.logs, required.entrySet().stream()
-                    .filter(mark -> Layout.isLog(mark.getKey()) && !mark.getValue().equals(logs.get(mark.getKey())))
-                    .map(mark -> PendingBundle.optional(mark.getKey(), mark.getValue(), sinceNanos))
-                    .toList());
+            append(
+                    point.logs,
+                    required.entrySet().stream()
+                            .filter(mark -> Layout.isLog(mark.getKey())
+                                    && !mark.getValue().equals(logs.get(mark.getKey())))
+                            .map(mark -> PendingBundle.optional(mark.getKey(), mark.getValue(), sinceNanos))
+                            .toList());
         }
         append(point.bundles, fresh);
         Stream.of(delta.optional().byPartition(), required)
@@ -105,7 +110,9 @@ final class PendingPoints {
         Set<PartitionId> read = new HashSet<>();
         for (PendingBundle bundle : all()) {
             for (PartitionId partition : bundle.missing) {
-                Target target = new Target(partition, Objects.requireNonNull(bundle.marks.get(partition)).position());
+                Target target = new Target(
+                        partition,
+                        Objects.requireNonNull(bundle.marks.get(partition)).position());
                 if (newest.put(partition, target) == null) {
                     targets.add(target);
                 }
@@ -126,15 +133,20 @@ final class PendingPoints {
      */
     void reached(Set<Target> targets) {
         Map<PartitionId, Long> offsets = new HashMap<>();
-        targets.forEach(target -> offsets.merge(target.partition(), target.position().offset(), Math::max));
+        targets.forEach(
+                target -> offsets.merge(target.partition(), target.position().offset(), Math::max));
         Set<PartitionId> settled = new HashSet<>();
         List<PendingBundle> newestFirst = all();
         Collections.reverse(newestFirst);
         for (PendingBundle bundle : newestFirst) {
-            bundle.missingInputs.entrySet().removeIf(input ->
-                    settled.contains(input.getKey()) || input.getValue().offset() <= offsets.getOrDefault(input.getKey(), -1L));
+            bundle.missingInputs
+                    .entrySet()
+                    .removeIf(input -> settled.contains(input.getKey())
+                            || input.getValue().offset() <= offsets.getOrDefault(input.getKey(), -1L));
             for (PartitionId partition : bundle.missing) {
-                if (targets.contains(new Target(partition, Objects.requireNonNull(bundle.marks.get(partition)).position()))) {
+                if (targets.contains(new Target(
+                        partition,
+                        Objects.requireNonNull(bundle.marks.get(partition)).position()))) {
                     settled.add(partition);
                 }
             }
@@ -167,14 +179,20 @@ final class PendingPoints {
     Map<PartitionId, Mark> behind(Map<PartitionId, Mark> usable) {
         Map<PartitionId, Mark> lanes = new HashMap<>();
         all().forEach(bundle -> bundle.lanes.forEach(lanes::putIfAbsent));
-        lanes.entrySet().removeIf(lane -> !lane.getValue().isBefore(usable.getOrDefault(Lanes.logOf(lane.getKey()), Mark.START)));
+        lanes.entrySet()
+                .removeIf(
+                        lane -> !lane.getValue().isBefore(usable.getOrDefault(Lanes.logOf(lane.getKey()), Mark.START)));
         return lanes;
     }
 
     /** A time by which each commit that has been left behind had yet to complete; null if none has been. */
     @Nullable
     Long leftBehindSinceNanos() {
-        return all().stream().filter(bundle -> bundle.hasCommits).map(bundle -> bundle.sinceNanos).min((one, other) -> Long.signum(one - other)).orElse(null);
+        return all().stream()
+                .filter(bundle -> bundle.hasCommits)
+                .map(bundle -> bundle.sinceNanos)
+                .min((one, other) -> Long.signum(one - other))
+                .orElse(null);
     }
 
     /** The partitions whose commits wait for others, while the rest of the point moves on. */
@@ -188,7 +206,9 @@ final class PendingPoints {
 
     /** What has been waited for, unless the writer gave it only just now. */
     Set<PartitionId> awaited(boolean overdueOnly) {
-        Stream<PendingBundle> lateLogs = points.stream().filter(point -> !overdueOnly || isOverdue(point)).flatMap(point -> point.logs.stream());
+        Stream<PendingBundle> lateLogs = points.stream()
+                .filter(point -> !overdueOnly || isOverdue(point))
+                .flatMap(point -> point.logs.stream());
         return Stream.concat(lateLogs, all().stream().filter(bundle -> !overdueOnly || isOverdue(bundle)))
                 .flatMap(PendingBundle::awaited)
                 .collect(Collectors.toSet());
@@ -211,7 +231,9 @@ final class PendingPoints {
         long lanes = blocked.stream().filter(Lanes::isLane).count();
         for (PendingBundle bundle : point.bundles) {
             if (bundle.hasCommits && !isReady(bundle, blocked)) {
-                lanes += bundle.lanes.keySet().stream().filter(lane -> !blocked.contains(lane)).count();
+                lanes += bundle.lanes.keySet().stream()
+                        .filter(lane -> !blocked.contains(lane))
+                        .count();
                 boolean hopeless = bundle.isOpen() || isBlocked(bundle, blocked) || isOverdue(point);
                 if (bundle.whole || !hopeless || lanes > MAX_LANES) {
                     return false;
@@ -239,7 +261,9 @@ final class PendingPoints {
 
     private static boolean isBlocked(PendingBundle bundle, Set<PartitionId> blocked) {
         return !blocked.isEmpty()
-                && (bundle.whole || Stream.concat(bundle.members.stream(), bundle.reads.stream()).anyMatch(blocked::contains));
+                && (bundle.whole
+                        || Stream.concat(bundle.members.stream(), bundle.reads.stream())
+                                .anyMatch(blocked::contains));
     }
 
     private static void append(List<PendingBundle> round, List<PendingBundle> later) {

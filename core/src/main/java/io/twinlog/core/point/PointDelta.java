@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param gone partitions that were asked about, and no longer exist on the writer
  * @param heldMs how long the coordinators held commits for it
  */
-public record PointDelta(Marks required, Marks optional, @Nullable List<Bundle> bundles, Set<PartitionId> gone, long heldMs) {
+public record PointDelta(
+        Marks required, Marks optional, @Nullable List<Bundle> bundles, Set<PartitionId> gone, long heldMs) {
     /** Nothing has happened. The controller was not asked, so this proves nothing about stuck commits. */
     static final PointDelta IDLE = new PointDelta(Marks.NONE, Marks.NONE, List.of(), Set.of(), 0);
 
@@ -23,6 +24,9 @@ public record PointDelta(Marks required, Marks optional, @Nullable List<Bundle> 
     }
 
     boolean provesNothing() {
-        return bundles != null && required.byPartition().isEmpty() && optional.byPartition().isEmpty() && gone.isEmpty();
+        return bundles != null
+                && required.byPartition().isEmpty()
+                && optional.byPartition().isEmpty()
+                && gone.isEmpty();
     }
 }

@@ -41,7 +41,13 @@ public final class PointFollower {
      * @param waitingFor the partitions that have held up commits for a while
      * @param heldBack the partitions of those commits
      */
-    public record Progress(@Nullable Duration age, @Nullable Duration restAge, long heldMs, Set<PartitionId> waitingFor, Set<PartitionId> heldBack, @Nullable String lastError) {}
+    public record Progress(
+            @Nullable Duration age,
+            @Nullable Duration restAge,
+            long heldMs,
+            Set<PartitionId> waitingFor,
+            Set<PartitionId> heldBack,
+            @Nullable String lastError) {}
 
     private final Standby standby;
     private final PointKeeper keeper;
@@ -92,13 +98,11 @@ public final class PointFollower {
         CompletableFuture<Done> adopted = new CompletableFuture<>();
         // A keeper of its own, since a repeated call may be older than the points that are pending.
         PointKeeper finalKeeper = new PointKeeper(standby, false, () -> adopted.complete(Done.DONE));
-        finalKeeper.add(
-                PointDelta.whole(new Marks(marks)),
-                standby.loop().nanos());
+        finalKeeper.add(PointDelta.whole(new Marks(marks)), standby.loop().nanos());
         standby.loop().schedule(ADOPTION_LIMIT, () -> {
             finalKeeper.close();
-            adopted.completeExceptionally(
-                    new NoAnswer("the standby has yet to replicate " + describe(finalKeeper.pending().awaited(false))));
+            adopted.completeExceptionally(new NoAnswer("the standby has yet to replicate "
+                    + describe(finalKeeper.pending().awaited(false))));
         });
         return adopted;
     }

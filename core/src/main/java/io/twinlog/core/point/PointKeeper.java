@@ -61,7 +61,9 @@ final class PointKeeper {
         if (resume) {
             // Commits that an earlier driver had deferred are found again by going back in the logs.
             synchronized (point) {
-                point.marks().forEach((partition, mark) -> usable.put(partition, Layout.isLog(partition) ? point.markOfAllLanes(partition) : mark));
+                point.marks()
+                        .forEach((partition, mark) -> usable.put(
+                                partition, Layout.isLog(partition) ? point.markOfAllLanes(partition) : mark));
             }
         }
         this.pending = new PendingPoints(logs(usable), standby.loop().nanos());
@@ -110,7 +112,8 @@ final class PointKeeper {
             if (leader == null || leader.broker() < 0) {
                 later();
             } else if (!asking.contains(leader.broker())) {
-                brokers.computeIfAbsent(leader.broker(), broker -> new ArrayList<>()).add(target);
+                brokers.computeIfAbsent(leader.broker(), broker -> new ArrayList<>())
+                        .add(target);
             }
         }
         brokers.forEach((broker, targets) -> {
@@ -180,18 +183,22 @@ final class PointKeeper {
         }
         Map<PartitionId, Mark> marks = Map.copyOf(unsaved);
         Layout layout = standby.layout();
-        Map<String, String> changes = standby.stored().store(
-                new StoredPoint.Piece(link.generation(), new Marks(marks), new Marks(behind)),
-                standby.newName(),
-                partition -> layout.leader(partition) != null);
+        Map<String, String> changes = standby.stored()
+                .store(
+                        new StoredPoint.Piece(link.generation(), new Marks(marks), new Marks(behind)),
+                        standby.newName(),
+                        partition -> layout.leader(partition) != null);
         saving = true;
         dirty = false;
         standby.network()
                 .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, changes), CALL_LIMIT)
-                .whenCompleteAsync((committed, failure) -> {
-                    lastError = failure == null ? null : "the point cannot be stored: " + Futures.message(failure);
-                    saved(failure == null && committed.applied(), marks, freshness);
-                }, standby.loop());
+                .whenCompleteAsync(
+                        (committed, failure) -> {
+                            lastError =
+                                    failure == null ? null : "the point cannot be stored: " + Futures.message(failure);
+                            saved(failure == null && committed.applied(), marks, freshness);
+                        },
+                        standby.loop());
     }
 
     private void saved(boolean applied, Map<PartitionId, Mark> marks, @Nullable Freshness freshness) {

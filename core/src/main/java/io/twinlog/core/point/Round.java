@@ -1,7 +1,5 @@
 package io.twinlog.core.point;
 
-import java.util.concurrent.ConcurrentHashMap;
-
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
@@ -9,12 +7,8 @@ import io.twinlog.core.call.Network;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
-import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.HoldCommits;
-import io.twinlog.core.point.PointCalls.Inputs;
 import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.ListInputs;
 import io.twinlog.core.point.PointCalls.NoteMarks;
@@ -25,7 +19,6 @@ import io.twinlog.core.point.PointCalls.TakePoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -106,7 +100,11 @@ public final class Round {
                 .thenCompose(held -> round.listInputs())
                 .thenCompose(known -> known
                         ? round.finish(ask.also())
-                        : take(writer, link, id, new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
+                        : take(
+                                writer,
+                                link,
+                                id,
+                                new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
     }
 
     /** A whole point at the end of every log. Markers then wait until the link changes. */
@@ -118,11 +116,17 @@ public final class Round {
     }
 
     private CompletableFuture<Void> noteOptional(Collection<PartitionId> partitions) {
-        return note(partitions.stream().filter(partition -> !found.isWhole() && !Layout.isLog(partition, Shadow.TRANSACTIONS)).toList(), OPTIONAL_LIMIT, found.optional);
+        return note(
+                partitions.stream()
+                        .filter(partition -> !found.isWhole() && !Layout.isLog(partition, Shadow.TRANSACTIONS))
+                        .toList(),
+                OPTIONAL_LIMIT,
+                found.optional);
     }
 
     private CompletableFuture<Void> survey() {
-        return ask(coordinators(since), logs -> new SurveyCommits(link, logs), CALL_LIMIT).thenAccept(found::addCommits);
+        return ask(coordinators(since), logs -> new SurveyCommits(link, logs), CALL_LIMIT)
+                .thenAccept(found::addCommits);
     }
 
     private boolean isQuiet() {
@@ -132,18 +136,23 @@ public final class Round {
     /** A leader that has died would otherwise cost every round a long hold, until the controller noticed. */
     private CompletableFuture<?> reachLeaders() {
         Collection<PartitionId> partitions = toNote(layout);
-        Map<Integer, List<Led>> leaders = byLeader(partitions.stream().filter(partition -> isVital(partition) || isLed(partition)).toList(), partition -> null);
+        Map<Integer, List<Led>> leaders = byLeader(
+                partitions.stream()
+                        .filter(partition -> isVital(partition) || isLed(partition))
+                        .toList(),
+                partition -> null);
         Set<Integer> coordinators = coordinators(since).keySet();
         List<CompletableFuture<?>> calls = new ArrayList<>();
         leaders.forEach((broker, mine) -> {
             if (!coordinators.contains(broker)) {
-                calls.add(call(broker, new NoteMarks(link, List.of(), false), HOLD_LIMIT).exceptionally(failure -> {
-                    if (mine.stream().map(Led::partition).anyMatch(this::isVital)) {
-                        throw new NoAnswer("broker " + broker + " of the writer does not answer");
-                    }
-                    silent.add(broker);
-                    return Marks.NONE;
-                }));
+                calls.add(call(broker, new NoteMarks(link, List.of(), false), HOLD_LIMIT)
+                        .exceptionally(failure -> {
+                            if (mine.stream().map(Led::partition).anyMatch(this::isVital)) {
+                                throw new NoAnswer("broker " + broker + " of the writer does not answer");
+                            }
+                            silent.add(broker);
+                            return Marks.NONE;
+                        }));
             }
         });
         return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
@@ -167,16 +176,19 @@ public final class Round {
 
     private CompletableFuture<Void> holdAndNote() {
         Duration limit = last ? CALL_LIMIT : HOLD_LIMIT;
-        return done().thenCompose(begun -> ask(coordinators(found.required), logs -> new HoldCommits(link, id, logs, last), limit))
+        return done().thenCompose(begun ->
+                        ask(coordinators(found.required), logs -> new HoldCommits(link, id, logs, last), limit))
                 .thenAccept(found::addCommits)
                 .thenCompose(held -> note(toNote(layout), limit, found.required));
     }
 
     /** Leaves out the partitions whose leaders do not answer. */
-    private CompletableFuture<Void> note(Collection<PartitionId> partitions, Duration limit, Map<PartitionId, Mark> into) {
+    private CompletableFuture<Void> note(
+            Collection<PartitionId> partitions, Duration limit, Map<PartitionId, Mark> into) {
         List<CompletableFuture<Marks>> calls = new ArrayList<>();
         byLeader(partitions.stream().filter(this::isLed).toList(), partition -> null)
-                .forEach((broker, mine) -> calls.add(call(broker, new NoteMarks(link, mine, last), limit).exceptionally(failure -> Marks.NONE)));
+                .forEach((broker, mine) -> calls.add(
+                        call(broker, new NoteMarks(link, mine, last), limit).exceptionally(failure -> Marks.NONE)));
         return Futures.all(calls).thenAccept(all -> all.forEach(marks -> into.putAll(marks.byPartition())));
     }
 
@@ -185,13 +197,19 @@ public final class Round {
         List<PartitionId> moved = layout.logs(Shadow.OFFSETS).stream()
                 .filter(log -> !found.isWhole() && (found.required.containsKey(log) || found.optional.containsKey(log)))
                 .toList();
-        return ask(byLeader(moved, log -> since.getOrDefault(log, Mark.START)), logs -> new ListInputs(link, logs), CALL_LIMIT)
+        return ask(
+                        byLeader(moved, log -> since.getOrDefault(log, Mark.START)),
+                        logs -> new ListInputs(link, logs),
+                        CALL_LIMIT)
                 .thenApply(found::addInputs);
     }
 
     /** A round that found nothing new moves no point, so an idle link costs the controller nothing. */
     private CompletableFuture<PointDelta> finish(Set<PartitionId> asked) {
-        boolean idle = isQuiet() && !found.hasStuck() && found.optional.isEmpty() && since.entrySet().containsAll(found.required.entrySet());
+        boolean idle = isQuiet()
+                && !found.hasStuck()
+                && found.optional.isEmpty()
+                && since.entrySet().containsAll(found.required.entrySet());
         return idle && asked.isEmpty()
                 ? CompletableFuture.completedFuture(PointDelta.IDLE)
                 : writer.confirmedLayout().thenApply(now -> confirm(now, asked));
@@ -204,11 +222,14 @@ public final class Round {
         needed.addAll(now.logs(Shadow.TRANSACTIONS));
         for (PartitionId partition : needed) {
             if (isVital(partition) && !found.required.containsKey(partition)) {
-                throw new NoAnswer(now.describe(partition) + " has no steady leader on the writer, or is short of replicas");
+                throw new NoAnswer(
+                        now.describe(partition) + " has no steady leader on the writer, or is short of replicas");
             }
         }
         found.optional.keySet().removeIf(partition -> needed.contains(partition) || !sameLeader(now, partition));
-        Set<PartitionId> gone = asked.stream().filter(partition -> now.leader(partition) == null).collect(Collectors.toSet());
+        Set<PartitionId> gone = asked.stream()
+                .filter(partition -> now.leader(partition) == null)
+                .collect(Collectors.toSet());
         return found.delta(now, gone, TimeUnit.NANOSECONDS.toMillis(heldNanos));
     }
 
@@ -220,12 +241,15 @@ public final class Round {
     /** The transaction logs are left out, since their coordinators mark them. The final point marks their end. */
     private Collection<PartitionId> toNote(Layout in) {
         return found.isWhole()
-                ? in.all().stream().filter(partition -> last || !Layout.isLog(partition, Shadow.TRANSACTIONS)).toList()
+                ? in.all().stream()
+                        .filter(partition -> last || !Layout.isLog(partition, Shadow.TRANSACTIONS))
+                        .toList()
                 : found.written(in);
     }
 
     private Map<Integer, List<Led>> coordinators(Map<PartitionId, Mark> from) {
-        return byLeader(layout.logs(Shadow.TRANSACTIONS), log -> found.isWhole() ? null : from.getOrDefault(log, Mark.START));
+        return byLeader(
+                layout.logs(Shadow.TRANSACTIONS), log -> found.isWhole() ? null : from.getOrDefault(log, Mark.START));
     }
 
     private Map<Integer, List<Led>> byLeader(List<PartitionId> partitions, Function<PartitionId, @Nullable Mark> from) {

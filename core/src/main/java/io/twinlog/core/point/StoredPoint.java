@@ -39,12 +39,14 @@ public final class StoredPoint {
     /** Takes in the link's attachments, reading only the pieces that are new. */
     public synchronized void update(Set<String> attachments, Function<String, Piece> read) {
         Map<String, Piece> present = new HashMap<>();
-        attachments.stream().filter(key -> key.startsWith(KEY_PREFIX))
+        attachments.stream()
+                .filter(key -> key.startsWith(KEY_PREFIX))
                 .forEach(key -> present.put(key, pieces.containsKey(key) ? pieces.get(key) : read.apply(key)));
         if (present.keySet().equals(pieces.keySet())) {
             return;
         }
-        int generation = present.values().stream().mapToInt(Piece::generation).max().orElse(-1);
+        int generation =
+                present.values().stream().mapToInt(Piece::generation).max().orElse(-1);
         Map<PartitionId, Mark> behind = behind(ofGeneration(present.values(), generation));
         // Starting afresh when all pieces were replaced drops the marks of deleted topics.
         boolean afresh = generation != generation() || Collections.disjoint(pieces.keySet(), present.keySet());

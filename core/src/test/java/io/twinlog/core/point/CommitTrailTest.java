@@ -1,11 +1,10 @@
 package io.twinlog.core.point;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.point.CommitTrail.Kept;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class CommitTrailTest {
     private final CommitTrail trail = new CommitTrail();

@@ -1,13 +1,12 @@
 package io.twinlog.core.point;
 
-import java.util.Set;
-import java.util.UUID;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.MarkerGate.Passage;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 
 class MarkerGateTest {
     private static final UUID LINK = new UUID(0, 1);
@@ -25,7 +24,8 @@ class MarkerGateTest {
         assertThat(gate.admit(ending("commit", true, false))).isFalse();
         assertThat(gate.admit(ending("abort", false, false))).isTrue();
         assertThat(gate.admit(ending("resumed", true, true))).isTrue();
-        assertThat(gate.admit(new Ending<>("other", Set.of(new UUID(9, 9)), true, false, "other"))).isTrue();
+        assertThat(gate.admit(new Ending<>("other", Set.of(new UUID(9, 9)), true, false, "other")))
+                .isTrue();
         assertThat(gate.release(ROUND)).isTrue();
         assertThat(gate.admitWaiting()).extracting(Ending::markers).containsExactly("commit");
     }

@@ -1,8 +1,5 @@
 package io.twinlog.core.point;
 
-import io.twinlog.core.point.PointCalls.Commit;
-import io.twinlog.core.point.PointCalls.Input;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.PartitionId;
@@ -10,8 +7,10 @@ import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.PointCalls.AwaitMarks;
+import io.twinlog.core.point.PointCalls.Commit;
 import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.HoldCommits;
+import io.twinlog.core.point.PointCalls.Input;
 import io.twinlog.core.point.PointCalls.Inputs;
 import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.Reached;
@@ -33,7 +32,8 @@ class PointCallsTest {
     private static final Marks MARKS =
             new Marks(Map.of(PARTITION, MARK, new PartitionId(Shadow.OFFSETS.pointId(), 0), Mark.START));
 
-    private static final Bundle BUNDLE = new Bundle(Set.of(PARTITION), new Positions(Map.of(PARTITION, new Position(9, -1))), true);
+    private static final Bundle BUNDLE =
+            new Bundle(Set.of(PARTITION), new Positions(Map.of(PARTITION, new Position(9, -1))), true);
 
     static Stream<Object> messages() {
         List<Led> led = List.of(new Led(PARTITION, 4, MARK), new Led(PARTITION, 5, null));
@@ -43,7 +43,7 @@ class PointCallsTest {
                 new TakePoint("main", new UUID(5, 6), 2, null, Set.of(), false),
                 new TakePoint("main", new UUID(5, 6), 2, Marks.NONE, Set.of(), false),
                 new PointDelta(MARKS, Marks.NONE, List.of(BUNDLE), Set.of(PARTITION), 12),
-PointDelta.whole(MARKS),
+                PointDelta.whole(MARKS),
                 new HoldCommits(SimWriter.LINK, new UUID(8, 9), led, true),
                 new Commits(MARKS, List.of(commit), List.of(commit)),
                 new Commits(MARKS, null, List.of()),

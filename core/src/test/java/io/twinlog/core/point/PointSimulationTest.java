@@ -1,11 +1,10 @@
 package io.twinlog.core.point;
 
-import java.util.function.Consumer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,11 +85,17 @@ class PointSimulationTest {
         assertThat(simulation.run(Duration.ofSeconds(6))).isEmpty();
         simulation.standby.changeDriver();
         assertThat(simulation.run(Duration.ofSeconds(6))).isEmpty();
-        List<SimTransaction> others = simulation.writer.committed.stream().filter(each -> SimWriter.application(each.producer) == 1).toList();
+        List<SimTransaction> others = simulation.writer.committed.stream()
+                .filter(each -> SimWriter.application(each.producer) == 1)
+                .toList();
         assertThat(simulation.run(Duration.ofMillis(500))).isEmpty();
 
         assertThat(simulation.survivors()).containsAll(others);
-        assertThat(simulation.standby.progress().heldBack()).contains(log.id).doesNotContainAnyElementsOf(simulation.writer.outputsOf(1).stream().map(each -> each.id).toList());
+        assertThat(simulation.standby.progress().heldBack())
+                .contains(log.id)
+                .doesNotContainAnyElementsOf(simulation.writer.outputsOf(1).stream()
+                        .map(each -> each.id)
+                        .toList());
         assertThat(simulation.standby.progress().heldMs()).isLessThan(200);
         assertThat(simulation.standby.pointAge()).isGreaterThan(Duration.ofSeconds(5));
 

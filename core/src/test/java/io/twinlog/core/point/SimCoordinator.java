@@ -1,15 +1,13 @@
 package io.twinlog.core.point;
 
-import io.twinlog.core.point.PointCalls.Commit;
-import org.jspecify.annotations.Nullable;
-
 import io.twinlog.core.point.MarkerGate.Ending;
+import io.twinlog.core.point.PointCalls.Commit;
 import io.twinlog.core.point.SimLog.Kind;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator of one transaction log in one epoch, around the real gate. Once deposed it still answers. */
 final class SimCoordinator {
@@ -91,32 +89,41 @@ final class SimCoordinator {
     }
 
     static Commit describe(SimTransaction transaction, SimLog log) {
-        return new Commit(log.id.index(), transaction.producer, transaction.producer, transaction.partitions.stream()
-                .collect(Collectors.groupingBy(partition -> partition.topic, Collectors.mapping(partition -> partition.id.index(), Collectors.toList()))));
+        return new Commit(
+                log.id.index(),
+                transaction.producer,
+                transaction.producer,
+                transaction.partitions.stream()
+                        .collect(Collectors.groupingBy(
+                                partition -> partition.topic,
+                                Collectors.mapping(partition -> partition.id.index(), Collectors.toList()))));
     }
 
     /** The real search, over this log's records. */
     @Nullable
     List<Commit> completedBetween(long since, long until) {
-        return CompletedCommits.between(new CompletedCommits.Log() {
-            @Override
-            public long startOffset() {
-                return 0;
-            }
-
-            @Override
-            public boolean read(long from, long to, CompletedCommits reader) {
-                for (int offset = (int) from; offset < to; offset++) {
-                    SimLog.Entry entry = log.entries.get(offset);
-                    SimTransaction transaction = entry.transaction;
-                    if (transaction.commit && entry.kind == Kind.PREPARED) {
-                        reader.prepared(transaction.id(), describe(transaction, log));
-                    } else if (transaction.commit) {
-                        reader.completed(offset, transaction.id(), transaction.producer);
+        return CompletedCommits.between(
+                new CompletedCommits.Log() {
+                    @Override
+                    public long startOffset() {
+                        return 0;
                     }
-                }
-                return !writer.clock.fault(0.005);
-            }
-        }, since, until);
+
+                    @Override
+                    public boolean read(long from, long to, CompletedCommits reader) {
+                        for (int offset = (int) from; offset < to; offset++) {
+                            SimLog.Entry entry = log.entries.get(offset);
+                            SimTransaction transaction = entry.transaction;
+                            if (transaction.commit && entry.kind == Kind.PREPARED) {
+                                reader.prepared(transaction.id(), describe(transaction, log));
+                            } else if (transaction.commit) {
+                                reader.completed(offset, transaction.id(), transaction.producer);
+                            }
+                        }
+                        return !writer.clock.fault(0.005);
+                    }
+                },
+                since,
+                until);
     }
 }

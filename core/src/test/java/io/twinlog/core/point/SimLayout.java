@@ -1,6 +1,5 @@
 package io.twinlog.core.point;
 
-
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import java.util.List;

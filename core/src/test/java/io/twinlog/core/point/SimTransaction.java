@@ -1,8 +1,7 @@
 package io.twinlog.core.point;
 
-import java.util.Map;
-
 import java.util.List;
+import java.util.Map;
 
 /** One transaction, with what the checks need to know of it. */
 final class SimTransaction {
@@ -21,7 +20,12 @@ final class SimTransaction {
     /** Whether the writer's own unclean election took a part of it. */
     boolean damaged;
 
-    SimTransaction(int producer, boolean commit, List<SimLog> partitions, List<SimTransaction> reads, Map<SimLog, Integer> inputs) {
+    SimTransaction(
+            int producer,
+            boolean commit,
+            List<SimLog> partitions,
+            List<SimTransaction> reads,
+            Map<SimLog, Integer> inputs) {
         this.producer = producer;
         this.commit = commit;
         this.partitions = partitions;

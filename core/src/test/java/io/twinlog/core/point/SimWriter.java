@@ -1,8 +1,5 @@
 package io.twinlog.core.point;
 
-import io.twinlog.core.point.PointCalls.Commit;
-import io.twinlog.core.point.PointCalls.Input;
-
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Network;
@@ -11,8 +8,10 @@ import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.MarkerGate.Ending;
+import io.twinlog.core.point.PointCalls.Commit;
 import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.HoldCommits;
+import io.twinlog.core.point.PointCalls.Input;
 import io.twinlog.core.point.PointCalls.Inputs;
 import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.ListInputs;
@@ -30,7 +29,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -78,7 +76,10 @@ final class SimWriter {
         offsets = topic("offsets", Shadow.OFFSETS.pointId(), 1).get(0);
         transactionLogs = topic("transactions", Shadow.TRANSACTIONS.pointId(), 2);
         IntStream.range(0, BROKERS)
-                .forEach(broker -> gates.add(new MarkerGate<>(clock::nanos, link -> MarkerGate.Passage.ALL, transaction -> transactionLog(transaction).isSettled())));
+                .forEach(broker -> gates.add(new MarkerGate<>(
+                        clock::nanos,
+                        link -> MarkerGate.Passage.ALL,
+                        transaction -> transactionLog(transaction).isSettled())));
         transactionLogs.forEach(log -> coordinators.put(log, new SimCoordinator(this, log, gates.get(log.leader))));
         driversLayout = currentLayout();
         clock.repeatWithin(600, () -> driversLayout = currentLayout());
@@ -179,7 +180,8 @@ final class SimWriter {
         if (!producing) {
             return;
         }
-        List<SimLog> partitions = new ArrayList<>(clock.random.nextDouble() < mingling ? outputs : outputsOf(application(producer)));
+        List<SimLog> partitions =
+                new ArrayList<>(clock.random.nextDouble() < mingling ? outputs : outputsOf(application(producer)));
         Collections.shuffle(partitions, clock.random);
         partitions.subList(clock.random.nextInt(1, 4), partitions.size()).clear();
         boolean consumes = clock.random.nextInt(4) == 0;
@@ -187,10 +189,16 @@ final class SimWriter {
             partitions.add(offsets);
         }
         SimLog source = clock.any(clock.random.nextDouble() < mingling ? outputs : outputsOf(application(producer)));
-        List<SimTransaction> reads = !consumes ? List.of() : source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
-                .filter(entry -> entry.kind == Kind.COMMIT).map(entry -> entry.transaction).toList();
-        Map<SimLog, Integer> inputs = consumes ? Map.of(input, input.highWatermark, source, source.highWatermark) : Map.of();
-        SimTransaction transaction = new SimTransaction(producer, clock.random.nextInt(7) > 0, partitions, reads, inputs);
+        List<SimTransaction> reads = !consumes
+                ? List.of()
+                : source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
+                        .filter(entry -> entry.kind == Kind.COMMIT)
+                        .map(entry -> entry.transaction)
+                        .toList();
+        Map<SimLog, Integer> inputs =
+                consumes ? Map.of(input, input.highWatermark, source, source.highWatermark) : Map.of();
+        SimTransaction transaction =
+                new SimTransaction(producer, clock.random.nextInt(7) > 0, partitions, reads, inputs);
         active.put(producer, transaction);
         Set<SimLog> unwritten = new HashSet<>(partitions);
         partitions.forEach(partition -> partition.write(Kind.DATA, transaction, () -> true, () -> {
@@ -257,9 +265,12 @@ final class SimWriter {
             throw new NoAnswer("loading");
         }
         MarkerGate.Landing<SimTransaction> landing = gate.landing(LINK.id(), false);
-        clock.schedule(weakening == Weakening.NO_DRAIN ? Duration.ZERO : MarkerGate.STUCK_AFTER, () -> landing.expected().complete(null));
+        clock.schedule(
+                weakening == Weakening.NO_DRAIN ? Duration.ZERO : MarkerGate.STUCK_AFTER,
+                () -> landing.expected().complete(null));
         boolean naming = weakening != Weakening.NO_DRAIN && weakening != Weakening.STUCK_COMMIT_UNNAMED;
-        return landing.expected().thenApplyAsync(landed -> commits(logs, naming ? landing.stillInFlight() : List.of()), clock);
+        return landing.expected()
+                .thenApplyAsync(landed -> commits(logs, naming ? landing.stillInFlight() : List.of()), clock);
     }
 
     private Commits commits(List<Led> logs, List<SimTransaction> stuck) {
@@ -272,11 +283,18 @@ final class SimWriter {
             if (mark == null) {
                 throw new NoAnswer("short of replicas");
             }
-            List<Commit> found = since == null ? List.of() : coordinator(log(led.partition())).completedBetween(since.offset(), mark.offset());
+            List<Commit> found = since == null
+                    ? List.of()
+                    : coordinator(log(led.partition())).completedBetween(since.offset(), mark.offset());
             known &= found != null;
             completed.addAll(found == null ? List.of() : found);
         }
-        return new Commits(marks, known ? completed : null, stuck.stream().map(each -> SimCoordinator.describe(each, transactionLog(each))).toList());
+        return new Commits(
+                marks,
+                known ? completed : null,
+                stuck.stream()
+                        .map(each -> SimCoordinator.describe(each, transactionLog(each)))
+                        .toList());
     }
 
     private Marks marks(List<Led> partitions) {
@@ -305,7 +323,12 @@ final class SimWriter {
         return new Inputs(offsets.entries.subList(from, offsets.highWatermark).stream()
                 .filter(entry -> entry.kind == Kind.DATA && weakening != Weakening.INPUTS_IGNORED)
                 .flatMap(entry -> entry.transaction.inputs.entrySet().stream()
-                        .map(read -> new Input(0, entry.transaction.producer, read.getKey().topic, read.getKey().id.index(), read.getValue())))
+                        .map(read -> new Input(
+                                0,
+                                entry.transaction.producer,
+                                read.getKey().topic,
+                                read.getKey().id.index(),
+                                read.getValue())))
                 .toList());
     }
 }

@@ -1,7 +1,5 @@
 package io.twinlog.core.point;
 
-import java.util.stream.IntStream;
-
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.SimLog.Kind;
 import java.time.Duration;
@@ -13,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Two simulated clusters around the real recovery point. A failover is tried on paper again and again. */
@@ -57,8 +56,11 @@ final class Simulation {
     }
 
     void runUntilACommitIsDecidedFor(SimLog partition) {
-        while (writer.transactionLogs.stream().map(log -> log.entries.get(log.entries.size() - 1))
-                .noneMatch(last -> last.kind == Kind.PREPARED && last.transaction.commit && last.transaction.partitions.contains(partition))) {
+        while (writer.transactionLogs.stream()
+                .map(log -> log.entries.get(log.entries.size() - 1))
+                .noneMatch(last -> last.kind == Kind.PREPARED
+                        && last.transaction.commit
+                        && last.transaction.partitions.contains(partition))) {
             clock.run(Duration.ofMillis(1));
         }
     }
@@ -149,7 +151,12 @@ final class Simulation {
         int from = uncoveredFrom(log);
         if (from < log.trail.knownFrom()) {
             // A broker would read the log, and hold its readers at the mark's stable offset.
-            return new Kept(IntStream.range(from, log.copy.size()).filter(offset -> log.copy.get(offset).kind == Kind.COMMIT).findFirst().orElseThrow(), 0);
+            return new Kept(
+                    IntStream.range(from, log.copy.size())
+                            .filter(offset -> log.copy.get(offset).kind == Kind.COMMIT)
+                            .findFirst()
+                            .orElseThrow(),
+                    0);
         }
         return weakening == Weakening.NO_POINT ? Kept.ALL : log.trail.kept(from);
     }
@@ -165,7 +172,10 @@ final class Simulation {
     }
 
     private Set<SimTransaction> completedBelowPoint() {
-        return writer.transactionLogs.stream().flatMap(log -> coveredIn(log, Kind.COMPLETED)).filter(each -> each.commit && !each.damaged).collect(Collectors.toSet());
+        return writer.transactionLogs.stream()
+                .flatMap(log -> coveredIn(log, Kind.COMPLETED))
+                .filter(each -> each.commit && !each.damaged)
+                .collect(Collectors.toSet());
     }
 
     /** A coordinator's log is not cut, but judged record by record. */
@@ -174,7 +184,10 @@ final class Simulation {
         return IntStream.range(0, log.copy.size())
                 .filter(offset -> {
                     SimLog.Entry entry = log.copy.get(offset);
-                    Mark mark = lanes.computeIfAbsent(entry.transaction.producer, producer -> standby.durable.markOfLane(log.id, weakening == Weakening.LANES_IGNORED ? -1 : producer));
+                    Mark mark = lanes.computeIfAbsent(
+                            entry.transaction.producer,
+                            producer -> standby.durable.markOfLane(
+                                    log.id, weakening == Weakening.LANES_IGNORED ? -1 : producer));
                     return entry.kind == kind && (weakening == Weakening.NO_POINT || mark.covers(offset, entry.epoch));
                 })
                 .mapToObj(offset -> log.copy.get(offset).transaction);

@@ -1,17 +1,16 @@
 package io.twinlog.core.point;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.StoredPoint.Piece;
 import io.twinlog.core.store.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.twinlog.core.point.StoredPoint.Piece;
 
 class StoredPointTest {
     private static final PartitionId DATA = new PartitionId(new UUID(1, 1), 0);
@@ -67,7 +66,10 @@ class StoredPointTest {
     }
 
     private void store(int generation, Map<PartitionId, Mark> marks, Map<PartitionId, Mark> behind) {
-        attachments.putAll(point.store(new Piece(generation, new Marks(marks), new Marks(behind)), "p" + names++, partition -> !partition.equals(DELETED)));
+        attachments.putAll(point.store(
+                new Piece(generation, new Marks(marks), new Marks(behind)),
+                "p" + names++,
+                partition -> !partition.equals(DELETED)));
         attachments.values().removeIf(String::isEmpty);
         point.update(attachments.keySet(), key -> Json.read(Objects.requireNonNull(attachments.get(key)), Piece.class));
     }
