@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -21,13 +23,16 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.awaitility.core.ConditionFactory;
 
 /** Stock clients for one address of a sandbox. */
 record Clients(Sandbox sandbox, String bootstrap) {
     static final Duration LIMIT = Duration.ofSeconds(90);
+    private static final String OFFSETS = "__consumer_offsets";
 
     static Clients direct(Sandbox sandbox, String cluster) {
         return new Clients(sandbox, sandbox.cluster(cluster).direct());
@@ -120,6 +125,31 @@ record Clients(Sandbox sandbox, String bootstrap) {
         return admin(admin -> admin.listGroups().all()).stream()
                 .map(group -> group.groupId())
                 .toList();
+    }
+
+    /** Moves a partition to these brokers, and waits until one of them leads it. */
+    void place(TopicPartition partition, List<Integer> brokers) {
+        admin(admin -> admin.alterPartitionReassignments(
+                        Map.of(partition, Optional.of(new NewPartitionReassignment(brokers))))
+                .all());
+        soon().until(() -> describe(partition).replicas().size() == brokers.size()
+                && brokers.contains(describe(partition).leader().id()));
+    }
+
+    TopicPartitionInfo describe(TopicPartition partition) {
+        return partitions(partition.topic()).get(partition.partition());
+    }
+
+    /** The partition of the offsets log whose leader coordinates the group. */
+    TopicPartition coordinatorOf(String group) {
+        return new TopicPartition(
+                OFFSETS, Utils.abs(group.hashCode()) % partitions(OFFSETS).size());
+    }
+
+    private List<TopicPartitionInfo> partitions(String topic) {
+        return admin(admin ->
+                        admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+                .partitions();
     }
 
     /** Everything committed in a topic so far. */

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
+import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
@@ -55,6 +57,8 @@ class GroupsIT {
     private static final TopicPartition BUSY = new TopicPartition("busy", 0);
     private static final TopicPartition LOSSY = new TopicPartition("lossy", 0);
 
+    private static final TopicPartition OFFLINE = new TopicPartition("offline", 0);
+
     private final List<RunningConsumer> running = new ArrayList<>();
     private Sandbox sandbox;
     private Clients east;
@@ -68,8 +72,8 @@ class GroupsIT {
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         following = Clients.following(sandbox);
-        east.createTopics(1, QUIET.topic(), BUSY.topic(), LOSSY.topic());
-        for (TopicPartition partition : List.of(QUIET, BUSY, LOSSY)) {
+        east.createTopics(1, QUIET.topic(), BUSY.topic(), LOSSY.topic(), OFFLINE.topic());
+        for (TopicPartition partition : List.of(QUIET, BUSY, LOSSY, OFFLINE)) {
             east.produce(partition, 100);
             west.awaitEnd(partition, 100);
         }
@@ -212,13 +216,16 @@ class GroupsIT {
         east.awaitOffset("ahead", LOSSY, 230);
         east.awaitOffset("behind", LOSSY, 150);
         east.awaitEnd(LOSSY, 200);
+        leaveToOneBroker();
         sandbox.awaitPromotable(EAST);
         sandbox.cut(WEST, EAST);
+        sandbox.stop(absent().name());
         west.produce(LOSSY, 50);
         west.reset("behind", LOSSY, 250);
         west.reset("never-mirrored", LOSSY, 250);
         lossyConsumers().forEach(consumer -> west.awaitOffset(consumer.group, LOSSY, 250));
         sandbox.isolate(WEST);
+        soon().until(() -> groupOffsetsAgeMs() > 1000);
 
         JsonNode report = sandbox.twinlog(EAST, "failover");
 
@@ -227,15 +234,30 @@ class GroupsIT {
         assertThat(east.offset("behind", LOSSY)).isEqualTo(150);
         try (KafkaConsumer<String, String> late = west.consumer("group.id", "behind")) {
             assertThatThrownBy(() -> late.commitSync(Map.of(LOSSY, new OffsetAndMetadata(240)), Duration.ofSeconds(2)))
-                    .isInstanceOf(org.apache.kafka.common.errors.TimeoutException.class);
+                    .isInstanceOf(TimeoutException.class);
         }
         assertThat(west.offset("behind", LOSSY)).isEqualTo(250);
     }
 
     @Test
     @Order(8)
-    void consumersThatHadReadLostRecordsSkipNoneOfTheNewOnes() {
+    void aCoordinatorAndAPartitionThatMissedTheFailoverAreClampedWhenTheyReturn() {
         sandbox.kill(WEST);
+        try (KafkaConsumer<String, String> waiting = east.consumer("group.id", "waiting")) {
+            assertThatThrownBy(() -> waiting.committed(Set.of(OFFLINE), Duration.ofSeconds(2)))
+                    .isInstanceOf(TimeoutException.class);
+        }
+
+        sandbox.start(absent().name());
+        east.produce(OFFLINE, 50);
+
+        assertThat(east.offset("unsettled", LOSSY)).isEqualTo(200);
+        assertThat(east.offset("waiting", OFFLINE)).isEqualTo(100);
+    }
+
+    @Test
+    @Order(9)
+    void consumersThatHadReadLostRecordsSkipNoneOfTheNewOnes() {
         east.produce(LOSSY, 100);
 
         for (RunningConsumer consumer : lossyConsumers()) {
@@ -248,11 +270,17 @@ class GroupsIT {
     }
 
     @Test
-    @Order(9)
+    @Order(10)
     void staleCommitsAreClampedAlsoByANewCoordinator() {
-        for (var broker : sandbox.east().brokers()) {
-            sandbox.stop(broker.name());
-            sandbox.start(broker.name());
+        for (String group : List.of("late", "late-no-epoch", "late-whole", "late-whole-no-epoch")) {
+            TopicPartition coordinator = east.coordinatorOf(group);
+            int leader = east.describe(coordinator).leader().id();
+            east.place(
+                    coordinator,
+                    sandbox.east().brokers().stream()
+                            .map(Node::id)
+                            .filter(id -> id != leader)
+                            .toList());
         }
         var stale = new OffsetAndMetadata(250, Optional.of(epochBeforeFailover), "");
 
@@ -274,7 +302,7 @@ class GroupsIT {
     }
 
     @Test
-    @Order(10)
+    @Order(11)
     void aRejoinReplacesTheOldWritersOffsets() {
         sandbox.heal(WEST);
         sandbox.start(WEST);
@@ -288,7 +316,7 @@ class GroupsIT {
     }
 
     @Test
-    @Order(11)
+    @Order(12)
     void aStaleCommitIsClampedOneFlipLaterToo() {
         sandbox.twinlog(WEST, "switchover");
 
@@ -300,7 +328,7 @@ class GroupsIT {
     }
 
     @Test
-    @Order(12)
+    @Order(13)
     void shareGroupsAreNamedAsUnsupported() {
         try (var shared = new KafkaShareConsumer<>(
                 west.settings("group.id", "queue"), new StringDeserializer(), new StringDeserializer())) {
@@ -311,6 +339,31 @@ class GroupsIT {
 
         soon().untilAsserted(() ->
                 assertThat(sandbox.run(WEST, "status").stdout()).contains("share_group_unsupported", "queue"));
+    }
+
+    private long groupOffsetsAgeMs() {
+        return sandbox.twinlog(EAST, "status").findParents("kind").stream()
+                .filter(sync -> sync.get("kind").asText().equals("group_offsets"))
+                .mapToLong(sync -> sync.get("success_age_ms").asLong())
+                .max()
+                .orElseThrow();
+    }
+
+    /** The broker of east that is down during the failover. */
+    private Node absent() {
+        return sandbox.east().brokers().get(2);
+    }
+
+    /** Makes it the only replica of one partition and of one coordinator, each with an offset beyond the log. */
+    private void leaveToOneBroker() {
+        assertThat(Stream.of("waiting", "ahead", "behind").map(east::coordinatorOf))
+                .doesNotContain(east.coordinatorOf("unsettled"));
+        east.place(OFFLINE, List.of(absent().id()));
+        east.place(east.coordinatorOf("unsettled"), List.of(absent().id()));
+        west.reset("unsettled", LOSSY, 240);
+        west.reset("waiting", OFFLINE, 130);
+        east.awaitOffset("unsettled", LOSSY, 240);
+        east.awaitOffset("waiting", OFFLINE, 130);
     }
 
     private List<RunningConsumer> lossyConsumers() {

@@ -38,7 +38,7 @@ final class GroupHealth {
                         .forEach(shared::add);
             }
         }
-        report.syncs().add(new SyncHealth("group offsets", oldestMs, error));
+        report.syncs().add(new SyncHealth(SyncHealth.GROUP_OFFSETS, oldestMs, error));
         report.figures().put("groups_live_on_standby", (long) live.size());
         if (!live.isEmpty()) {
             report.problems()

@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Health;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
@@ -31,6 +32,14 @@ final class MirrorHealth {
                 shadowLag += Objects.requireNonNullElse(lag.lagRecords(), 0L);
             }
             Copy.Trouble trouble = copy.trouble();
+            if (copy.shadow == Shadow.OFFSETS) {
+                Long ageMs = lag.lagMs() != null
+                        ? lag.lagMs()
+                        : mirror.clock().health().successAgeMs();
+                report.syncs()
+                        .add(new SyncHealth(
+                                SyncHealth.GROUP_OFFSETS, ageMs, trouble == null ? null : trouble.detail()));
+            }
             if (trouble != null) {
                 troubles.computeIfAbsent(trouble.kind(), kind -> new ArrayList<>())
                         .add(copy.sourceTopic() + "-" + copy.leader.id().index() + ": " + trouble.detail());
