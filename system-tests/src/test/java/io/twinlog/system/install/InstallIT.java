@@ -45,6 +45,7 @@ class InstallIT {
 
             roll(sandbox, "east", true);
             roll(sandbox, "west", true);
+            sandbox.start("witness");
             sandbox.link();
             for (String writer : List.of("west", "east")) {
                 sandbox.awaitPromotable(writer);
