@@ -13,6 +13,7 @@ import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.MarkerGate;
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.Marks;
+import io.twinlog.core.point.Patience;
 import io.twinlog.core.point.PointCalls.Commit;
 import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.HoldCommits;
@@ -20,7 +21,6 @@ import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.ReleaseCommits;
 import io.twinlog.core.point.PointCalls.Released;
 import io.twinlog.core.point.PointCalls.SurveyCommits;
-import io.twinlog.core.point.Round;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -63,7 +63,7 @@ final class CoordinatorCalls {
     private Commits survey(SurveyCommits call) throws InterruptedException, ExecutionException {
         Link link = broker.awaitLink(call.link());
         requireLoaded(call.logs(), Duration.ZERO);
-        return commits(link, call.logs(), awaitLanding(link, false));
+        return commits(link, call.logs(), awaitLanding(link, false, Patience.LEAST));
     }
 
     private Commits hold(HoldCommits call) throws InterruptedException, ExecutionException {
@@ -72,8 +72,9 @@ final class CoordinatorCalls {
         if (call.last()) {
             finishDecided(link);
         }
-        markers.gate().hold(call.round(), link.spec().id(), call.last() ? Round.FINAL_HOLD_LIMIT : Round.HOLD_LIMIT);
-        List<Markers.Decided> stuck = awaitLanding(link, call.last());
+        Duration patience = Duration.ofMillis(Math.min(call.patienceMs(), Patience.MOST.toMillis()));
+        markers.gate().hold(call.round(), link.spec().id(), Patience.holdLimit(patience));
+        List<Markers.Decided> stuck = awaitLanding(link, call.last(), patience);
         if (call.last() && !stuck.isEmpty()) {
             throw stuck(link);
         }
@@ -121,12 +122,12 @@ final class CoordinatorCalls {
     }
 
     /** Returns those that are stuck. */
-    private List<Markers.Decided> awaitLanding(Link link, boolean abortsToo)
+    private List<Markers.Decided> awaitLanding(Link link, boolean abortsToo, Duration patience)
             throws InterruptedException, ExecutionException {
         MarkerGate.Landing<Markers.Decided> landing =
-                markers.gate().landing(link.spec().id(), abortsToo);
+                markers.gate().landing(link.spec().id(), abortsToo, patience);
         landing.expected()
-                .completeOnTimeout(null, MarkerGate.STUCK_AFTER.toNanos(), TimeUnit.NANOSECONDS)
+                .completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS)
                 .get();
         return landing.stillInFlight();
     }
@@ -168,7 +169,8 @@ final class CoordinatorCalls {
         return new Commits(
                 new Marks(marks),
                 known ? completed : null,
-                stuck.stream().map(this::describe).toList());
+                stuck.stream().map(this::describe).toList(),
+                markers.gate().patience().toMillis());
     }
 
     private Commit describe(Markers.Decided decided) {

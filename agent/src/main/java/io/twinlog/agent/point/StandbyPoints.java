@@ -152,12 +152,14 @@ final class StandbyPoints {
                 ? progress.lastError() != null || !progress.waitingFor().isEmpty()
                 : restAge.toMillis() > STALE_MS;
         if (stalled || (age != null && age.toMillis() > STALE_MS)) {
+            // With an error the writer may be dead, and then loses no more. Status judges a sync that keeps failing.
+            boolean blocking = age != null && age.toMillis() > 2 * STALE_MS && progress.lastError() == null;
             String where = stalled ? "" : " in " + follower.describe(progress.heldBack());
             report.problems()
                     .add(
                             new Problem(
                                     stalled ? "recovery_point_stalled" : "commits_held_back",
-                                    false,
+                                    blocking,
                                     "The recovery point is not advancing" + where + ": " + obstacle(follower) + ".",
                                     "Repair that; until then a failover aborts the transactions that have committed there since."));
         }

@@ -9,6 +9,7 @@ import io.twinlog.core.point.PointCalls.Commit;
 import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.Input;
 import io.twinlog.core.point.PointCalls.Inputs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ final class Findings {
     private final List<Commit> completed = new ArrayList<>();
     private final List<Input> inputs = new ArrayList<>();
     private List<Commit> stuck = List.of();
+    private long patienceMs = Patience.LEAST.toMillis();
     private boolean whole;
 
     Findings(boolean whole) {
@@ -43,13 +45,22 @@ final class Findings {
         for (Commits commits : answers) {
             required.putAll(commits.marks().byPartition());
             List<Commit> found = commits.completed();
+            patienceMs = Math.max(patienceMs, commits.patienceMs());
             whole |= found == null;
             completed.addAll(found == null ? List.of() : found);
         }
+    }
+
+    /** A whole point cannot leave any commit out. */
+    void requireNoneStuckIfWhole() {
         if (whole && !stuck.isEmpty()) {
             throw new NoAnswer("the commit of producer " + stuck.get(0).producerId() + " to "
                     + String.join(", ", new TreeSet<>(stuck.get(0).partitions().keySet())) + " cannot finish");
         }
+    }
+
+    Duration patience() {
+        return whole ? Patience.MOST : Duration.ofMillis(patienceMs);
     }
 
     /** False if some could not be told. */

@@ -20,9 +20,6 @@ import java.util.stream.Stream;
  * @param <T> what the caller needs to send the markers
  */
 public final class MarkerGate<T> {
-    /** Nobody waits for markers that have been in flight for this long. */
-    public static final Duration STUCK_AFTER = Duration.ofMillis(700);
-
     /** Which markers a link lets through, holds aside. */
     public enum Passage {
         ALL,
@@ -41,10 +38,10 @@ public final class MarkerGate<T> {
         private final List<Flight<T>> flights;
         private final CompletableFuture<Void> expected;
 
-        private Landing(List<Flight<T>> flights, long nowNanos) {
+        private Landing(List<Flight<T>> flights, long stuckBeforeNanos) {
             this.flights = flights;
             this.expected = CompletableFuture.allOf(flights.stream()
-                    .filter(flight -> nowNanos - flight.sinceNanos() < STUCK_AFTER.toNanos())
+                    .filter(flight -> flight.sinceNanos() - stuckBeforeNanos > 0)
                     .map(Flight::landed)
                     .toArray(CompletableFuture[]::new));
         }
@@ -69,6 +66,7 @@ public final class MarkerGate<T> {
     private final LongSupplier nanos;
     private final Function<UUID, Passage> passages;
     private final Predicate<T> isReplicated;
+    private final Patience patience;
     private final Map<String, Ending<T>> waiting = new LinkedHashMap<>();
     private final Map<String, Flight<T>> inFlight = new HashMap<>();
     private final Map<UUID, Hold> holds = new HashMap<>();
@@ -80,6 +78,7 @@ public final class MarkerGate<T> {
     public MarkerGate(LongSupplier nanos, Function<UUID, Passage> passages, Predicate<T> isReplicated) {
         this.isReplicated = isReplicated;
         this.nanos = nanos;
+        this.patience = new Patience(nanos.getAsLong());
         this.passages = passages;
     }
 
@@ -113,6 +112,8 @@ public final class MarkerGate<T> {
         Flight<T> flight = inFlight.get(transactionalId);
         if (flight != null && which.test(flight.ending().markers())) {
             inFlight.remove(transactionalId);
+            long now = nanos.getAsLong();
+            patience.landed(now - flight.sinceNanos(), now);
             flight.landed().complete(null);
         }
     }
@@ -128,13 +129,18 @@ public final class MarkerGate<T> {
         return hold != null && !hasRunOut(hold);
     }
 
-    public synchronized Landing<T> landing(UUID link, boolean abortsToo) {
+    public synchronized Duration patience() {
+        return patience.needed(nanos.getAsLong());
+    }
+
+    /** @param wait what has been in flight for longer is not waited for */
+    public synchronized Landing<T> landing(UUID link, boolean abortsToo, Duration wait) {
         return new Landing<>(
                 inFlight.values().stream()
                         .filter(flight -> flight.ending().links().contains(link)
                                 && (abortsToo || flight.ending().commit()))
                         .toList(),
-                nanos.getAsLong());
+                nanos.getAsLong() - wait.toNanos());
     }
 
     /** What is waiting or in flight. */

@@ -46,14 +46,16 @@ public interface PointCalls {
      *
      * @param last whether this is a switchover's final point, which holds markers until the link changes
      */
-    record HoldCommits(LinkVersion link, UUID round, List<Led> logs, boolean last) implements Call<Commits> {}
+    record HoldCommits(LinkVersion link, UUID round, List<Led> logs, long patienceMs, boolean last)
+            implements Call<Commits> {}
 
     /**
      * @param marks of the transaction logs, above the record that completes each commit
      * @param completed null if they cannot be told
      * @param stuck those that have been in flight for too long to wait for
+     * @param patienceMs how long a hold should wait here, going by recent commits
      */
-    record Commits(Marks marks, @Nullable List<Commit> completed, List<Commit> stuck) {}
+    record Commits(Marks marks, @Nullable List<Commit> completed, List<Commit> stuck, long patienceMs) {}
 
     /**
      * @param log the partition of the transaction log that it is in

@@ -28,7 +28,11 @@ public final class PointFollower {
     /** How often every partition is marked, which bounds what a restarted replica must read to find its markers. */
     static final Duration SWEEP = Duration.ofSeconds(10);
 
-    private static final Duration ROUND_LIMIT = Duration.ofSeconds(5);
+    /** A round is given twice what the last one took, within these. */
+    private static final Duration LEAST_ROUND_LIMIT = Duration.ofSeconds(5);
+
+    private static final Duration MOST_ROUND_LIMIT = Duration.ofSeconds(12);
+    private static final Duration MOST_RETRY = Duration.ofSeconds(2);
     private static final Duration FIRST_POINT_RETRY = Duration.ofMillis(50);
     private static final Duration ADOPTION_LIMIT = Duration.ofSeconds(3);
 
@@ -55,6 +59,7 @@ public final class PointFollower {
     private boolean hasBase;
     private long refreshedAtNanos;
     private long sweptAtNanos;
+    private Duration lastRound = Duration.ZERO;
     private long heldMs;
     private @Nullable String lastError;
 
@@ -147,16 +152,24 @@ public final class PointFollower {
                 refresh ? stale() : Set.of(),
                 sweep);
         standby.network()
-                .call(Address.peer(link.spec()), call, ROUND_LIMIT)
+                .call(
+                        Address.peer(link.spec()),
+                        call,
+                        between(LEAST_ROUND_LIMIT, lastRound.multipliedBy(2), MOST_ROUND_LIMIT))
                 .whenCompleteAsync(
                         (delta, failure) -> {
                             lastError = failure == null ? null : Futures.message(failure);
+                            lastRound = Duration.ofNanos(standby.loop().nanos() - now);
                             if (failure == null) {
                                 sweptAtNanos = sweep ? now : sweptAtNanos;
                                 refreshedAtNanos = refresh ? now : refreshedAtNanos;
                                 take(delta, now);
                             } else {
-                                standby.loop().schedule(hasBase ? INTERVAL : FIRST_POINT_RETRY, this::ask);
+                                // It may have held commits for as long as it took.
+                                standby.loop()
+                                        .schedule(
+                                                between(hasBase ? INTERVAL : FIRST_POINT_RETRY, lastRound, MOST_RETRY),
+                                                this::ask);
                             }
                         },
                         standby.loop());
@@ -169,6 +182,10 @@ public final class PointFollower {
         standby.loop().schedule(Duration.ofNanos(Math.max(dueNanos, restNanos)), this::ask);
         hasBase = true;
         keeper.add(delta, askedAtNanos);
+    }
+
+    private static Duration between(Duration least, Duration wanted, Duration most) {
+        return wanted.compareTo(least) < 0 ? least : wanted.compareTo(most) > 0 ? most : wanted;
     }
 
     private Set<PartitionId> stale() {

@@ -47,14 +47,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class Round {
-    /** Commits wait no longer than this, whatever becomes of the driver. */
-    public static final Duration HOLD_LIMIT = Duration.ofSeconds(1);
-
-    /** The final point's hold stops nobody, since the writer is fenced. */
-    public static final Duration FINAL_HOLD_LIMIT = Duration.ofSeconds(10);
-
     private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
     private static final Duration OPTIONAL_LIMIT = Duration.ofMillis(250);
+    private static final Duration REACH_LIMIT = Duration.ofSeconds(1);
 
     /** The writer's cluster, as its driver sees it. */
     public interface Writer {
@@ -145,7 +140,7 @@ public final class Round {
         List<CompletableFuture<?>> calls = new ArrayList<>();
         leaders.forEach((broker, mine) -> {
             if (!coordinators.contains(broker)) {
-                calls.add(call(broker, new NoteMarks(link, List.of(), false), HOLD_LIMIT)
+                calls.add(call(broker, new NoteMarks(link, List.of(), false), REACH_LIMIT)
                         .exceptionally(failure -> {
                             if (mine.stream().map(Led::partition).anyMatch(this::isVital)) {
                                 throw new NoAnswer("broker " + broker + " of the writer does not answer");
@@ -175,10 +170,14 @@ public final class Round {
     }
 
     private CompletableFuture<Void> holdAndNote() {
-        Duration limit = last ? CALL_LIMIT : HOLD_LIMIT;
-        return done().thenCompose(begun ->
-                        ask(coordinators(found.required), logs -> new HoldCommits(link, id, logs, last), limit))
+        Duration patience = found.patience();
+        Duration limit = Patience.holdLimit(patience);
+        return done().thenCompose(begun -> ask(
+                        coordinators(found.required),
+                        logs -> new HoldCommits(link, id, logs, patience.toMillis(), last),
+                        limit))
                 .thenAccept(found::addCommits)
+                .thenRun(found::requireNoneStuckIfWhole)
                 .thenCompose(held -> note(toNote(layout), limit, found.required));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.MarkerGate.Passage;
+import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,8 @@ class MarkerGateTest {
     private static final UUID LINK = new UUID(0, 1);
     private static final UUID ROUND = new UUID(0, 2);
 
+    private static final Duration LIMIT = Duration.ofSeconds(1);
+
     private long nanos;
     private Passage passage = Passage.ALL;
     private boolean replicated = true;
@@ -19,7 +22,7 @@ class MarkerGateTest {
 
     @Test
     void aHoldStopsOnlyNewCommitsOfItsLink() {
-        gate.hold(ROUND, LINK, Round.HOLD_LIMIT);
+        gate.hold(ROUND, LINK, LIMIT);
 
         assertThat(gate.admit(ending("commit", true, false))).isFalse();
         assertThat(gate.admit(ending("abort", false, false))).isTrue();
@@ -32,10 +35,10 @@ class MarkerGateTest {
 
     @Test
     void aHoldEndsByItselfAndIsThenKnownToHaveBeenBroken() {
-        gate.hold(ROUND, LINK, Round.HOLD_LIMIT);
+        gate.hold(ROUND, LINK, LIMIT);
         gate.admit(ending("commit", true, false));
 
-        nanos += Round.HOLD_LIMIT.toNanos();
+        nanos += LIMIT.toNanos();
 
         assertThat(gate.admitWaiting()).hasSize(1);
         assertThat(gate.release(ROUND)).isFalse();
@@ -58,7 +61,7 @@ class MarkerGateTest {
         replicated = false;
 
         assertThat(gate.admit(ending("resumed", true, true))).isFalse();
-        assertThat(gate.landing(LINK, false).stillInFlight()).containsExactly("resumed");
+        assertThat(gate.landing(LINK, false, Patience.LEAST).stillInFlight()).containsExactly("resumed");
 
         replicated = true;
 
@@ -68,15 +71,29 @@ class MarkerGateTest {
     @Test
     void aCommitThatIsStuckIsNamedButNotWaitedFor() {
         gate.admit(ending("stuck", true, false));
-        nanos += MarkerGate.STUCK_AFTER.toNanos();
+        nanos += Patience.LEAST.toNanos();
         gate.admit(ending("young", true, false));
-        MarkerGate.Landing<String> landing = gate.landing(LINK, false);
+        MarkerGate.Landing<String> landing = gate.landing(LINK, false, Patience.LEAST);
         assertThat(landing.expected()).isNotDone();
 
         gate.forget("young", markers -> true);
 
         assertThat(landing.expected()).isDone();
         assertThat(landing.stillInFlight()).containsExactly("stuck");
+    }
+
+    @Test
+    void patienceFollowsSlowCommitsButNotStuckOnes() {
+        assertThat(patienceAfterAFlightOf(Duration.ofSeconds(1))).isEqualTo(Duration.ofMillis(1500));
+        assertThat(patienceAfterAFlightOf(Duration.ofSeconds(4))).isEqualTo(Patience.MOST);
+        assertThat(patienceAfterAFlightOf(Duration.ofSeconds(60))).isEqualTo(Patience.LEAST);
+    }
+
+    private Duration patienceAfterAFlightOf(Duration flight) {
+        gate.admit(ending("commit", true, false));
+        nanos += flight.toNanos();
+        gate.forget("commit", markers -> true);
+        return gate.patience();
     }
 
     private static Ending<String> ending(String id, boolean commit, boolean resumed) {

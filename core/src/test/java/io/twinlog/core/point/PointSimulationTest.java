@@ -106,6 +106,19 @@ class PointSimulationTest {
     }
 
     @Test
+    void keepsAdvancingWhenEveryCommitIsSlow() {
+        Simulation simulation = afterFirstPoint();
+        simulation.writer.mingling = 1;
+
+        simulation.writer.all.forEach(log -> log.writeMs = 1200);
+
+        for (int seconds = 0; seconds < 60; seconds++) {
+            assertThat(simulation.run(Duration.ofSeconds(1))).isEmpty();
+            assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofSeconds(12));
+        }
+    }
+
+    @Test
     void holdsAndStoresNothingWhenIdle() {
         Simulation simulation = afterFirstPoint();
         simulation.writer.producing = false;

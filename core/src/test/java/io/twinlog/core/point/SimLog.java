@@ -47,6 +47,9 @@ final class SimLog {
     private final Set<Runnable> awaitingReplication = new LinkedHashSet<>();
     private int replicated;
     private int epochStart;
+    /** The longest that an append takes. */
+    int writeMs = 4;
+
     int highWatermark;
     int epoch;
     int leader;
@@ -70,7 +73,7 @@ final class SimLog {
 
     /** An acks=all write, which is repeated if it is lost, for as long as its sender wants it. */
     void write(Kind kind, SimTransaction transaction, BooleanSupplier wanted, Runnable acknowledged) {
-        clock.within(stuck || clock.fault(0.05) ? 150 : 4, () -> {
+        clock.within(stuck || clock.fault(0.05) ? 150 : writeMs, () -> {
             if (!wanted.getAsBoolean()) {
                 return;
             }

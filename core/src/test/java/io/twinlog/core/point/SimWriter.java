@@ -238,15 +238,20 @@ final class SimWriter {
     private CompletableFuture<?> serve(int broker, Call<?> call) {
         MarkerGate<SimTransaction> gate = gates.get(broker);
         if (call instanceof SurveyCommits survey) {
-            return commitsOnceLanded(gate, survey.logs());
+            return commitsOnceLanded(gate, survey.logs(), Patience.LEAST);
         }
         if (call instanceof HoldCommits hold) {
             holds++;
             if (weakening != Weakening.NO_HOLD) {
                 // Now and then the broker is slow, which to its hold is as if the limit were shorter.
-                gate.hold(hold.round(), LINK.id(), clock.fault(0.05) ? Duration.ofMillis(5) : Round.HOLD_LIMIT);
+                gate.hold(
+                        hold.round(),
+                        LINK.id(),
+                        clock.fault(0.05)
+                                ? Duration.ofMillis(5)
+                                : Patience.holdLimit(Duration.ofMillis(hold.patienceMs())));
             }
-            return commitsOnceLanded(gate, hold.logs());
+            return commitsOnceLanded(gate, hold.logs(), Duration.ofMillis(hold.patienceMs()));
         }
         if (call instanceof ReleaseCommits release) {
             boolean unbroken = gate.release(release.round());
@@ -258,22 +263,24 @@ final class SimWriter {
                 call instanceof NoteMarks note ? marks(note.partitions()) : inputs(((ListInputs) call).logs()));
     }
 
-    private CompletableFuture<Commits> commitsOnceLanded(MarkerGate<SimTransaction> gate, List<Led> logs) {
+    private CompletableFuture<Commits> commitsOnceLanded(
+            MarkerGate<SimTransaction> gate, List<Led> logs, Duration patience) {
         if (logs.stream()
                 .anyMatch(led -> led.leaderEpoch() == log(led.partition()).epoch
                         && !coordinator(log(led.partition())).isLoaded())) {
             throw new NoAnswer("loading");
         }
-        MarkerGate.Landing<SimTransaction> landing = gate.landing(LINK.id(), false);
+        MarkerGate.Landing<SimTransaction> landing = gate.landing(LINK.id(), false, patience);
         clock.schedule(
-                weakening == Weakening.NO_DRAIN ? Duration.ZERO : MarkerGate.STUCK_AFTER,
+                weakening == Weakening.NO_DRAIN ? Duration.ZERO : patience,
                 () -> landing.expected().complete(null));
         boolean naming = weakening != Weakening.NO_DRAIN && weakening != Weakening.STUCK_COMMIT_UNNAMED;
         return landing.expected()
-                .thenApplyAsync(landed -> commits(logs, naming ? landing.stillInFlight() : List.of()), clock);
+                .thenApplyAsync(
+                        landed -> commits(logs, naming ? landing.stillInFlight() : List.of(), gate.patience()), clock);
     }
 
-    private Commits commits(List<Led> logs, List<SimTransaction> stuck) {
+    private Commits commits(List<Led> logs, List<SimTransaction> stuck, Duration patience) {
         Marks marks = marks(logs);
         List<Commit> completed = new ArrayList<>();
         boolean known = true;
@@ -294,7 +301,8 @@ final class SimWriter {
                 known ? completed : null,
                 stuck.stream()
                         .map(each -> SimCoordinator.describe(each, transactionLog(each)))
-                        .toList());
+                        .toList(),
+                patience.toMillis());
     }
 
     private Marks marks(List<Led> partitions) {
