@@ -71,6 +71,16 @@ class UsageTest {
     }
 
     @Test
+    void aSandboxLeavesSomeoneElsesFilesAlone(@TempDir Path dir) throws IOException {
+        Path kept = Files.writeString(Files.createDirectory(dir.resolve("east")).resolve("notes"), "mine");
+        Files.writeString(dir.resolve("sandbox.json"), "{}");
+
+        assertThat(run("sandbox", "down", "--dir", dir.toString()).err).contains("does not describe a sandbox");
+        assertThat(run("sandbox", "up", "--dir", dir.toString()).err).contains("does not describe a sandbox");
+        assertThat(kept).hasContent("mine");
+    }
+
+    @Test
     void everyCommandTakesJsonAndIsInTheManual() throws IOException {
         StringBuilder manual = new StringBuilder();
         try (var pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {

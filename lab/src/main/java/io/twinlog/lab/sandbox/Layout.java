@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
 import java.io.IOException;
@@ -50,9 +51,12 @@ record Layout(Map<String, Cluster> clusters, int relayPort, int witnessPort, int
             throw new Refusal(dir + " holds no sandbox; start one with 'twinlog sandbox up --dir'.");
         }
         try {
-            return Json.TEXT.readValue(dir.resolve(FILE).toFile(), Layout.class);
+            return Json.TEXT
+                    .readerFor(Layout.class)
+                    .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+                    .readValue(dir.resolve(FILE).toFile());
         } catch (IOException e) {
-            throw new Refusal(dir.resolve(FILE) + " is damaged; start a sandbox in another folder.");
+            throw new Refusal(dir.resolve(FILE) + " does not describe a sandbox; start a sandbox in another folder.");
         }
     }
 

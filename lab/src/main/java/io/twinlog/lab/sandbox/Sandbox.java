@@ -42,8 +42,8 @@ public final class Sandbox implements AutoCloseable {
      * and this returns when {@code west} is promotable.
      */
     public static Sandbox up(Path folder, SandboxOptions options) {
-        Installation release = Installation.find();
         Path dir = vacate(folder);
+        Installation release = Installation.find();
         int count = Layout.portsNeeded(options);
         try (Ports ports = options.basePort == 0 ? Ports.claimAny(count) : Ports.claim(options.basePort, count)) {
             Sandbox sandbox = new Sandbox(dir, Layout.plan(dir, options, ports.base()));

@@ -1,0 +1,19 @@
+# The command's start is part of flip time
+
+## Problem
+
+Flip time runs from the operator's command. The phases of a small switchover summed to under 0.4 s, yet a command that
+did almost nothing took 1.4 s. A log of class loading split that into about 0.7 s for picocli building every command,
+0.4 s for Kafka's client classes and 0.35 s for Jackson, one after the other.
+
+## Options
+
+Medians of seven runs, on 32 shared cores at a load average of 35 to 40:
+
+| Option | Command | Before | After |
+|---|---|---|---|
+| A class data sharing archive | `link list` | 1.38 s | 1.01 s |
+| Build only the named command, and load Kafka and Jackson on two threads meanwhile | `switchover --dry-run` | 1.49 s and 1.45 s | 0.82 s and 0.79 s |
+
+The archive belongs to one JVM build and one path, so the launcher would have to keep a cache on each machine. It also
+skips picocli, whose class files are too old for it. The second option was chosen; the two were not tried together.
