@@ -31,9 +31,16 @@ final class Copy {
     private volatile @Nullable Trouble trouble;
     private volatile long sourceEnd;
     private volatile long sourceStart;
-    private volatile long behindSinceNanos;
+    /** The source once ended where this log does, or below, and that was no earlier than this. */
+private volatile long caughtUpNanos;
+
+/** An end that the source had, and when. Reaching it moves the time above. */
+private long goal;
+
+private long goalNanos;
     private volatile long retryAtNanos = System.nanoTime();
     private long retryNanos;
+private boolean level;
 
     /** Why a partition is not being mirrored. */
     record Trouble(Kind kind, String detail) {
@@ -101,8 +108,9 @@ final class Copy {
     synchronized void attach(Tap aligned) {
         tap = aligned;
         state = State.FETCHING;
-        behindSinceNanos = System.nanoTime();
-        heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
+        goal = 0;
+goalNanos = System.nanoTime();
+heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
     }
 
     synchronized void truncated() {
@@ -138,10 +146,16 @@ final class Copy {
         retryNanos = 0;
     }
 
-    void heard(long start, long highWatermark) {
-        if (!isBehind()) {
-            behindSinceNanos = System.nanoTime();
-        }
+    synchronized void heard(long start, long highWatermark) {
+long now = System.nanoTime();
+long end = leader.log().logEndOffset();
+if (end >= goal) {
+// A partition that was level is told nothing until it changes.
+caughtUpNanos = level ? now : goalNanos;
+goal = highWatermark;
+goalNanos = now;
+}
+level = end >= highWatermark;
         sourceStart = start;
         sourceEnd = highWatermark;
     }
@@ -164,7 +178,7 @@ final class Copy {
         if (current == null || !current.feed().isAnswering() || !leader.leads()) {
             return new PartitionLag(name.topic(), name.partition(), null, null);
         }
-        long ms = isBehind() ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - behindSinceNanos) : 0;
+        long ms = isBehind() ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - caughtUpNanos) : 0;
         return new PartitionLag(
                 name.topic(),
                 name.partition(),

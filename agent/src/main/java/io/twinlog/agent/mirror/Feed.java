@@ -1,5 +1,10 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.mirror.AnswerSize;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+
 import io.twinlog.agent.call.Threads;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -36,7 +41,7 @@ final class Feed {
     private static final int IDLE_IN_FLIGHT = 2;
     private static final int IDLE_WAIT_MS = 250;
     private static final int PARKED_WAIT_MS = 20;
-    private static final int MIN_ANSWER_BYTES = 1 << 20;
+    
 
     private final LinkMirror owner;
     private final Endpoint endpoint;
@@ -45,11 +50,16 @@ final class Feed {
     private final LinkedBlockingQueue<Tap> arrivals = new LinkedBlockingQueue<>();
 
     private final FetchStream stream = new FetchStream();
+private final AnswerSize size = new AnswerSize();
+
+/** When each request in flight was sent. */
+private final Deque<Long> inFlight = new ArrayDeque<>();
     private volatile boolean stopped;
     private volatile long heardNanos = System.nanoTime();
     private long sentNanos = System.nanoTime() - PACE_NANOS;
     private long reviewedNanos = System.nanoTime();
-    private int answerBytes;
+    private long roundTripNanos;
+private int answerBytes;
     private int parked;
     private boolean idle;
     private boolean backlog;
@@ -110,12 +120,15 @@ final class Feed {
             short version = connection
                     .build(FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, Map.of()), TIMEOUT)
                     .version();
-            int depth = (int) Math.min(MAX_IN_FLIGHT, 1 + (roundTripNanos(connection) + PACE_NANOS / 2) / PACE_NANOS);
-            answerBytes = MIN_ANSWER_BYTES;
+            roundTripNanos = Math.min(timeExchange(connection), timeExchange(connection));
+int depth = (int) Math.min(MAX_IN_FLIGHT, 1 + (roundTripNanos + PACE_NANOS / 2) / PACE_NANOS);
+inFlight.clear();
             heardNanos = System.nanoTime();
             while (!stopped && !(stream.isEmpty() && arrivals.isEmpty())) {
                 review();
-                long untilDue = backlog ? 0 : sentNanos + PACE_NANOS - System.nanoTime();
+                // All feeds keep one beat, so that their answers come together and followers fetch them at once.
+long due = (Math.floorDiv(sentNanos, PACE_NANOS) + 1) * PACE_NANOS;
+long untilDue = backlog ? 0 : due - System.nanoTime();
                 boolean room = stream.canSend() && stream.inFlight() < (idle ? Math.min(depth, IDLE_IN_FLIGHT) : depth);
                 if (room && untilDue <= 0) {
                     send(connection, version);
@@ -129,7 +142,7 @@ final class Feed {
         }
     }
 
-    private static long roundTripNanos(KafkaConnection connection) {
+    private static long timeExchange(KafkaConnection connection) {
         long start = System.nanoTime();
         connection.exchange(new ApiVersionsRequest.Builder().build((short) 3), TIMEOUT);
         return System.nanoTime() - start;
@@ -155,26 +168,25 @@ final class Feed {
 
     private void send(KafkaConnection connection, short version) {
         FetchRequestData request = stream.request()
-                .setMaxBytes(Math.max(MIN_ANSWER_BYTES, Math.min(answerBytes, owner.maxAnswerBytes())))
+                .setMaxBytes(size.next(owner.maxAnswerBytes()))
                 .setMaxWaitMs(parked > 0 ? PARKED_WAIT_MS : IDLE_WAIT_MS);
         connection.send(new FetchRequest(request, version), TIMEOUT);
         sentNanos = System.nanoTime();
-    }
+inFlight.add(sentNanos);
+}
 
     private void receive(KafkaConnection connection, long waitNanos) {
-        boolean arrived = connection.hasAnswer(Duration.ofNanos(waitNanos));
-        long silence = System.nanoTime() - heardNanos;
-        if (!arrived) {
-            if (silence > TIMEOUT.toNanos()) {
-                throw new NoAnswer(endpoint + " did not answer in time");
+        if (!connection.hasAnswer(Duration.ofNanos(waitNanos))) {
+            if (System.nanoTime() - heardNanos > TIMEOUT.toNanos()) {
+                // Even the first size may be too much for this line.
+size.timedOut();
+throw new NoAnswer(endpoint + " did not answer in time");
             }
             return;
         }
-        // Answers grow only while the line carries them quickly, so a slow line never runs into the timeout.
-        answerBytes = Math.max(
-                MIN_ANSWER_BYTES,
-                Math.min(silence < SILENT_NANOS / 4 ? answerBytes * 2 : answerBytes / 2, owner.maxAnswerBytes()));
         heardNanos = System.nanoTime();
+        long delayNanos = heardNanos - inFlight.remove() - roundTripNanos;
+        answerBytes = 0;
         List<Leader> grown = new ArrayList<>();
         backlog = false;
         stream.answer(
@@ -182,6 +194,7 @@ final class Feed {
         // Only now, so that a follower's one fetch carries all of it.
         grown.forEach(Leader::wakeReaders);
         idle = grown.isEmpty();
+size.answered(answerBytes, delayNanos);
         heardNanos = System.nanoTime();
         owner.clock().succeeded();
     }
@@ -194,6 +207,7 @@ final class Feed {
         if (bytes > 0) {
             grown.add(tap.copy().leader);
             backlog |= behind;
+answerBytes += bytes;
             owner.fetched(bytes, wasBehind || behind);
         }
     }

@@ -46,6 +46,9 @@ final class LinkMirror {
 
     private static final int MAX_ANSWER_BYTES = 8 << 20;
 
+/** Leaves room for the partitions that keep up, whatever the throttle. */
+private static final int MIN_ANSWER_BYTES = 1 << 20;
+
     private final Broker broker;
     private final Link first;
     private final Aligner aligner;
@@ -240,7 +243,7 @@ final class LinkMirror {
     int maxAnswerBytes() {
         long limit = throttle.limit();
         long all = limit > 0 ? Math.min(limit / 8, MEMORY_BYTES) : MEMORY_BYTES;
-        return (int) Math.min(MAX_ANSWER_BYTES, all / Math.max(1, feeds.size()));
+        return (int) Math.max(MIN_ANSWER_BYTES, Math.min(MAX_ANSWER_BYTES, all / Math.max(1, feeds.size())));
     }
 
     void fetched(int bytes, boolean backlog) {

@@ -1,0 +1,35 @@
+package io.twinlog.core.mirror;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How many bytes to ask for at a time. It grows while the line carries full answers promptly, and shrinks when they
+ * queue. So a backlog stays on the writer, where it shows as lag, and not in buffers along a slow line.
+ */
+public final class AnswerSize {
+    static final int SMALLEST = 64 << 10;
+
+    private static final int FIRST = 1 << 20;
+    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+    private int bytes = FIRST;
+
+    public int next(int limit) {
+        bytes = Math.max(SMALLEST, Math.min(bytes, limit));
+        return bytes;
+    }
+
+    public void timedOut() {
+bytes = SMALLEST;
+}
+
+/** @param delayNanos from the request to its answer, less the round trip */
+    public void answered(int answerBytes, long delayNanos) {
+        if (delayNanos > QUEUED_NANOS && answerBytes > SMALLEST) {
+            bytes = Math.min(bytes, answerBytes / 2);
+        } else if (delayNanos < PROMPT_NANOS && answerBytes > bytes / 2) {
+            bytes = (int) Math.min(2L * bytes, Integer.MAX_VALUE);
+        }
+    }
+}
