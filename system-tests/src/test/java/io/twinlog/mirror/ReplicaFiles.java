@@ -80,7 +80,14 @@ record ReplicaFiles(Path folder) {
                 .toList();
     }
 
-    /** Flips the bits of one byte in the first segment. A second call mends it. */
+    /** Does to the first segment what a power loss does to unsynced writes. */
+    void loseBytesFrom(long position) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(segments().get(0).toFile(), "rw")) {
+            file.setLength(position);
+        }
+    }
+
+    /** Flips the bits of one byte in the first segment. */
     void flipByte(long position) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(segments().get(0).toFile(), "rw")) {
             file.seek(position);

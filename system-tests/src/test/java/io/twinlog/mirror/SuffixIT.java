@@ -104,6 +104,24 @@ class SuffixIT {
 
     @Test
     @Order(3)
+    void aLeaderThatLostItsTailAbortsAgainButNeverInTheEpochThatItHadUsed() throws IOException {
+        ReplicaFiles replica = west.replica(offline, offlineBroker);
+        List<String> before = replica.epochsOfBatches();
+        sandbox.kill("west/" + offlineBroker);
+        replica.loseBytesFrom(east.replica(offline, 101).bytes().length);
+
+        sandbox.start("west/" + offlineBroker);
+        west.write(offline, List.of("later=1"));
+
+        assertThat(west.read(offline)).endsWith("kept4=4", "later=1");
+        assertThat(replica.epochsOfBatches())
+                .hasSize(2)
+                .startsWith(before.get(0))
+                .doesNotContain(before.get(1));
+    }
+
+    @Test
+    @Order(4)
     void aFollowerThatCrashesBeforeItsEpochFileIsWrittenRebuildsIt() throws IOException {
         west.write(expired, numbered("new", 20));
         int leader = west.describe(expired).leader().id();
@@ -120,7 +138,7 @@ class SuffixIT {
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void aRejoinQuarantinesEachSuffixEvenIfRetentionHasHiddenIt() {
         west.write(ledger, numbered("new", 8));
         west.admin(admin -> admin.deleteRecords(
@@ -147,7 +165,7 @@ class SuffixIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void aReplicaThatMissedItAllBringsNoSuffixBackWhenElectedUncleanly() {
         east.twinlog("switchover");
         assertThat(east.replica(ledger, 103).records()).contains("suffix0=0");

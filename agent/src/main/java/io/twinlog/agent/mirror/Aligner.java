@@ -103,7 +103,7 @@ final class Aligner {
     }
 
     private void align(Link link, Sources sources, Map<Copy, Sources.Route> routes) {
-        SourceLogs.Described described = sources.describe(List.copyOf(routes.values()));
+        SourceLogs.Described described = sources.describe(routes, copy -> copy.leader);
         if (!described.state().phase().writerSide() || described.state().generation() != link.generation()) {
             throw new NoAnswer("the other cluster does not write generation " + link.generation());
         }
@@ -115,7 +115,15 @@ final class Aligner {
             if (source == null) {
                 throw new NoAnswer("its leader on the writer is not ready");
             }
-            Plan plan = plan(link, copy, route, source, Logs.describe(copy.leader.log(), cleanedBelow));
+            Plan plan = plan(
+                    link,
+                    copy,
+                    route,
+                    source,
+                    Logs.describe(
+                            copy.leader.log(),
+                            cleanedBelow,
+                            source.log().lineage().eras()));
             if (plan.changesLog()) {
                 changes.add(plan);
             } else {
@@ -132,7 +140,10 @@ final class Aligner {
         // A first copy lies below what its source has cleaned, yet misses nothing while that source cleans no more.
         boolean unchanged =
                 new Origin(route.leader(), source.log().cleanedBelow()).equals(origins.get(copy.leader.id()));
-        Alignment.Log theirs = unchanged ? new Alignment.Log(source.log().lineage(), 0) : source.log();
+        Alignment.Log theirs = new Alignment.Log(
+                source.log().lineage(),
+                unchanged ? 0 : source.log().cleanedBelow(),
+                Math.min(source.log().conflict(), copy.conflict()));
         return new Plan(copy, route, source, own.lineage(), Alignment.of(own, theirs, link.generation(), source.cut()));
     }
 

@@ -189,8 +189,7 @@ final class Cleaning {
 
     private void report(Link link, Health.Report report) {
         List<String> ending = new ArrayList<>();
-        for (Leader leader :
-                link.phase().takesWrites() ? Leader.of(broker, broker.view().topics(link)) : List.<Leader>of()) {
+        for (Leader leader : link.phase().takesWrites() ? Leader.of(broker, link) : List.<Leader>of()) {
             if (leader.log().config().compact && silentMs(hold(link, leader.id())) > holdMs(leader.log()) / 2) {
                 ending.add(leader.name().toString());
             }

@@ -2,7 +2,10 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.PartitionLag;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +35,16 @@ final class Copy {
     private volatile long sourceEnd;
     private volatile long sourceStart;
     /** The source once ended where this log does, or below, and that was no earlier than this. */
-private volatile long caughtUpNanos;
+    private volatile long caughtUpNanos;
 
-/** An end that the source had, and when. Reaching it moves the time above. */
-private long goal;
+    /** An end that the source had, and when. Reaching it moves the time above. */
+    private long goal;
 
-private long goalNanos;
+    private long goalNanos;
     private volatile long retryAtNanos = System.nanoTime();
     private long retryNanos;
-private boolean level;
+    private boolean level;
+    private volatile long conflict = Alignment.Log.NO_CONFLICT;
 
     /** Why a partition is not being mirrored. */
     record Trouble(Kind kind, String detail) {
@@ -107,10 +111,23 @@ private boolean level;
 
     synchronized void attach(Tap aligned) {
         tap = aligned;
+        conflict = Alignment.Log.NO_CONFLICT;
         state = State.FETCHING;
         goal = 0;
-goalNanos = System.nanoTime();
-heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
+        goalNanos = System.nanoTime();
+        heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
+    }
+
+    /** The source's batches do not fit this log, although the epochs agree. So the whole last epoch is in doubt. */
+    void contradicted() {
+        List<Lineage.Era> eras = Logs.lineage(leader.log()).eras();
+        conflict = eras.isEmpty()
+                ? leader.log().logStartOffset()
+                : eras.get(eras.size() - 1).start();
+    }
+
+    long conflict() {
+        return conflict;
     }
 
     synchronized void truncated() {
@@ -147,15 +164,15 @@ heard(aligned.source().log().lineage().start(), aligned.source().highWatermark()
     }
 
     synchronized void heard(long start, long highWatermark) {
-long now = System.nanoTime();
-long end = leader.log().logEndOffset();
-if (end >= goal) {
-// A partition that was level is told nothing until it changes.
-caughtUpNanos = level ? now : goalNanos;
-goal = highWatermark;
-goalNanos = now;
-}
-level = end >= highWatermark;
+        long now = System.nanoTime();
+        long end = leader.log().logEndOffset();
+        if (end >= goal) {
+            // A partition that was level is told nothing until it changes.
+            caughtUpNanos = level ? now : goalNanos;
+            goal = highWatermark;
+            goalNanos = now;
+        }
+        level = end >= highWatermark;
         sourceStart = start;
         sourceEnd = highWatermark;
     }

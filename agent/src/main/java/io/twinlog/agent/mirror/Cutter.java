@@ -68,7 +68,7 @@ final class Cutter {
     private Steps.Cut serve(Steps.CutPartitions call) throws InterruptedException {
         Link link = broker.awaitLink(call.link());
         Set<PartitionId> only = call.only();
-        List<Leader> leaders = Leader.of(broker, broker.view().topics(link)).stream()
+        List<Leader> leaders = Leader.of(broker, link).stream()
                 .filter(leader -> only == null || only.contains(leader.id()))
                 .toList();
         if (call.dryRun()) {
@@ -103,7 +103,9 @@ final class Cutter {
                 .whenComplete((suffix, failure) -> {
                     if (failure == null) {
                         stuck.remove(leader);
-                    } else if (leader.leads() && stuck.put(leader, Futures.message(failure)) == null) {
+                    } else if (leader.leads()
+                            && !isOpen(link, leader)
+                            && stuck.put(leader, Futures.message(failure)) == null) {
                         LOG.warn("{} stays closed: {}", leader.name(), Futures.message(failure));
                     }
                 });
@@ -127,7 +129,7 @@ final class Cutter {
         Link now = broker.view().link(link.name());
         return now == null
                 || now.phase().mirrors()
-                || (now.phase().writerSide() && broker.service(Openings.class).isOpen(now, leader.partition()));
+                || (now.phase().writerSide() && !broker.service(Openings.class).awaitsCut(leader.log()));
     }
 
     /** A log that lost covered records would tear transactions, unless the writer itself had dropped them. */
@@ -142,13 +144,13 @@ final class Cutter {
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
-        boolean finished = leader.exclusive(() -> suffix.isEmpty() || !isOpen(link, leader), () -> {
+        boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
             leader.abortBelow(
                     Logs.lineage(leader.log()).startOfBand(link.state().localBand()));
         });
         if (!finished) {
-            throw new NoAnswer("its leader changed");
+            throw new NoAnswer("its leader changed, or it is open already");
         }
         return suffix;
     }

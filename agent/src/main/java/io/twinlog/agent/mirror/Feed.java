@@ -1,18 +1,16 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.mirror.AnswerSize;
-import java.util.ArrayDeque;
-import java.util.Deque;
-
-
 import io.twinlog.agent.call.Threads;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.mirror.AnswerSize;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -41,7 +39,6 @@ final class Feed {
     private static final int IDLE_IN_FLIGHT = 2;
     private static final int IDLE_WAIT_MS = 250;
     private static final int PARKED_WAIT_MS = 20;
-    
 
     private final LinkMirror owner;
     private final Endpoint endpoint;
@@ -50,16 +47,17 @@ final class Feed {
     private final LinkedBlockingQueue<Tap> arrivals = new LinkedBlockingQueue<>();
 
     private final FetchStream stream = new FetchStream();
-private final AnswerSize size = new AnswerSize();
+    private final AnswerSize size = new AnswerSize();
 
-/** When each request in flight was sent. */
-private final Deque<Long> inFlight = new ArrayDeque<>();
+    /** When each request in flight was sent. */
+    private final Deque<Long> inFlight = new ArrayDeque<>();
+
     private volatile boolean stopped;
     private volatile long heardNanos = System.nanoTime();
     private long sentNanos = System.nanoTime() - PACE_NANOS;
     private long reviewedNanos = System.nanoTime();
     private long roundTripNanos;
-private int answerBytes;
+    private int answerBytes;
     private int parked;
     private boolean idle;
     private boolean backlog;
@@ -121,14 +119,14 @@ private int answerBytes;
                     .build(FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, Map.of()), TIMEOUT)
                     .version();
             roundTripNanos = Math.min(timeExchange(connection), timeExchange(connection));
-int depth = (int) Math.min(MAX_IN_FLIGHT, 1 + (roundTripNanos + PACE_NANOS / 2) / PACE_NANOS);
-inFlight.clear();
+            int depth = (int) Math.min(MAX_IN_FLIGHT, 1 + (roundTripNanos + PACE_NANOS / 2) / PACE_NANOS);
+            inFlight.clear();
             heardNanos = System.nanoTime();
             while (!stopped && !(stream.isEmpty() && arrivals.isEmpty())) {
                 review();
                 // All feeds keep one beat, so that their answers come together and followers fetch them at once.
-long due = (Math.floorDiv(sentNanos, PACE_NANOS) + 1) * PACE_NANOS;
-long untilDue = backlog ? 0 : due - System.nanoTime();
+                long due = (Math.floorDiv(sentNanos, PACE_NANOS) + 1) * PACE_NANOS;
+                long untilDue = backlog ? 0 : due - System.nanoTime();
                 boolean room = stream.canSend() && stream.inFlight() < (idle ? Math.min(depth, IDLE_IN_FLIGHT) : depth);
                 if (room && untilDue <= 0) {
                     send(connection, version);
@@ -172,15 +170,15 @@ long untilDue = backlog ? 0 : due - System.nanoTime();
                 .setMaxWaitMs(parked > 0 ? PARKED_WAIT_MS : IDLE_WAIT_MS);
         connection.send(new FetchRequest(request, version), TIMEOUT);
         sentNanos = System.nanoTime();
-inFlight.add(sentNanos);
-}
+        inFlight.add(sentNanos);
+    }
 
     private void receive(KafkaConnection connection, long waitNanos) {
         if (!connection.hasAnswer(Duration.ofNanos(waitNanos))) {
             if (System.nanoTime() - heardNanos > TIMEOUT.toNanos()) {
                 // Even the first size may be too much for this line.
-size.timedOut();
-throw new NoAnswer(endpoint + " did not answer in time");
+                size.timedOut();
+                throw new NoAnswer(endpoint + " did not answer in time");
             }
             return;
         }
@@ -194,7 +192,7 @@ throw new NoAnswer(endpoint + " did not answer in time");
         // Only now, so that a follower's one fetch carries all of it.
         grown.forEach(Leader::wakeReaders);
         idle = grown.isEmpty();
-size.answered(answerBytes, delayNanos);
+        size.answered(answerBytes, delayNanos);
         heardNanos = System.nanoTime();
         owner.clock().succeeded();
     }
@@ -207,7 +205,7 @@ size.answered(answerBytes, delayNanos);
         if (bytes > 0) {
             grown.add(tap.copy().leader);
             backlog |= behind;
-answerBytes += bytes;
+            answerBytes += bytes;
             owner.fetched(bytes, wasBehind || behind);
         }
     }

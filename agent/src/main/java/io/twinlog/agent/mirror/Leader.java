@@ -14,9 +14,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -33,11 +35,16 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * @param id with the local topic ID
  */
 record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch) {
-    /** The partitions of these topics that this broker leads now. */
-    static List<Leader> of(Broker broker, Collection<TopicImage> topics) {
+    /** The link's partitions that this broker leads now. */
+    static List<Leader> of(Broker broker, Link link) {
+        return of(broker, view -> view.topics(link));
+    }
+
+    static List<Leader> of(Broker broker, Function<LinkView, Collection<TopicImage>> topics) {
+        LinkView view = broker.view();
         List<Leader> leaders = new ArrayList<>();
         int self = broker.brokerId();
-        for (TopicImage topic : topics) {
+        for (TopicImage topic : Logs.isCurrent(broker, view) ? topics.apply(view) : List.<TopicImage>of()) {
             topic.partitions().forEach((index, registration) -> {
                 if (registration.leader == self) {
                     PartitionId id = new PartitionId(LinkView.id(topic.id()), index);
@@ -159,24 +166,28 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         }
     }
 
-    /** Aborts, in the local epoch, each open transaction that began below an offset. */
+    /** The producers whose open transaction began below an offset. */
+    List<ProducerState> openBelow(long offset) {
+        return log().activeProducers().stream()
+                .filter(producer -> producer.currentTxnStartOffset() >= 0 && producer.currentTxnStartOffset() < offset)
+                .toList();
+    }
+
+    /** Aborts those transactions, in the local epoch. */
     void abortBelow(long offset) {
-        for (var producer : log().activeProducers()) {
-            if (producer.currentTxnStartOffset() >= 0 && producer.currentTxnStartOffset() < offset) {
-                // The higher producer epoch fences whatever the transaction still sends.
-                short producerEpoch = (short) Math.min(producer.producerEpoch() + 1, Short.MAX_VALUE);
-                var marker =
-                        new EndTransactionMarker(ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
-                append(
-                        MemoryRecords.withEndTransactionMarker(
-                                log().logEndOffset(),
-                                System.currentTimeMillis(),
-                                localEpoch,
-                                producer.producerId(),
-                                producerEpoch,
-                                marker),
-                        localEpoch);
-            }
+        for (ProducerState producer : openBelow(offset)) {
+            // The higher producer epoch fences whatever the transaction still sends.
+            short producerEpoch = (short) Math.min(producer.producerEpoch() + 1, Short.MAX_VALUE);
+            var marker = new EndTransactionMarker(ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
+            append(
+                    MemoryRecords.withEndTransactionMarker(
+                            log().logEndOffset(),
+                            System.currentTimeMillis(),
+                            localEpoch,
+                            producer.producerId(),
+                            producerEpoch,
+                            marker),
+                    localEpoch);
         }
     }
 

@@ -46,8 +46,8 @@ final class LinkMirror {
 
     private static final int MAX_ANSWER_BYTES = 8 << 20;
 
-/** Leaves room for the partitions that keep up, whatever the throttle. */
-private static final int MIN_ANSWER_BYTES = 1 << 20;
+    /** Leaves room for the partitions that keep up, whatever the throttle. */
+    private static final int MIN_ANSWER_BYTES = 1 << 20;
 
     private final Broker broker;
     private final Link first;
@@ -169,15 +169,18 @@ private static final int MIN_ANSWER_BYTES = 1 << 20;
                 >= (copy.shadow == null ? link.state().localBand() : EpochBands.SHADOW_BAND);
     }
 
-    private void findLeaders(Link link) {
-        LinkView view = broker.view();
+    private static List<TopicImage> topicsAndShadows(LinkView view, Link link) {
         List<TopicImage> topics = new ArrayList<>(view.topics(link));
         for (Shadow shadow : Shadow.values()) {
             Optional.ofNullable(view.image().topics().getTopic(shadow.topic(link.spec())))
                     .ifPresent(topics::add);
         }
+        return topics;
+    }
+
+    private void findLeaders(Link link) {
         Map<PartitionId, Leader> leaders = new HashMap<>();
-        Leader.of(broker, topics).forEach(leader -> leaders.put(leader.id(), leader));
+        Leader.of(broker, view -> topicsAndShadows(view, link)).forEach(leader -> leaders.put(leader.id(), leader));
         copies.values().removeIf(copy -> {
             Leader now = leaders.get(copy.leader.id());
             boolean gone = now == null

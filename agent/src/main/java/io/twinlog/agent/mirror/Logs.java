@@ -9,12 +9,16 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +68,41 @@ final class Logs {
         return new Lineage(log.logStartOffset(), end, eras);
     }
 
-    static Alignment.Log describe(UnifiedLog log, Map<TopicPartition, Long> cleanedBelow) {
+    /** @param others the eras of the log that it is compared with */
+    static Alignment.Log describe(UnifiedLog log, Map<TopicPartition, Long> cleanedBelow, List<Lineage.Era> others) {
+        Lineage lineage = lineage(log);
+        long conflict = Alignment.Log.NO_CONFLICT;
+        for (Lineage.Era era : lineage.begunEarlierIn(others)) {
+            RecordBatch batch = batchFrom(log, era.start());
+            if (batch != null && batch.partitionLeaderEpoch() < era.leaderEpoch()) {
+                conflict = Math.min(conflict, Math.min(era.start(), batch.baseOffset()));
+            }
+        }
         return new Alignment.Log(
-                lineage(log), Math.min(cleanedBelow.getOrDefault(log.topicPartition(), 0L), log.logEndOffset()));
+                lineage, Math.min(cleanedBelow.getOrDefault(log.topicPartition(), 0L), lineage.end()), conflict);
+    }
+
+    private static @Nullable RecordBatch batchFrom(UnifiedLog log, long offset) {
+        try {
+            var batches = log.read(offset, 1, FetchIsolation.LOG_END, true)
+                    .records
+                    .batches()
+                    .iterator();
+            return batches.hasNext() ? batches.next() : null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Whether a view is of this run of the broker. After a restart it replays views in which its last run led, and anything
+     * that it wrote then would reuse an epoch, on a log that may have lost its tail.
+     */
+    static boolean isCurrent(Broker broker, LinkView view) {
+        var registration = view.image().cluster().broker(broker.brokerId());
+        return registration != null
+                && !registration.fenced()
+                && registration.epoch() == broker.server().lifecycleManager().brokerEpoch();
     }
 
     static Optional<Partition> partition(Broker broker, TopicPartition name) {

@@ -74,6 +74,7 @@ public final class Mirror implements Component, Openings {
     public void start() {
         MirrorHooks.mirror = this;
         broker.threads().repeat("epoch-files", Duration.ofSeconds(5), checkpoints::writeOld);
+        broker.threads().repeat("missed-cuts", Duration.ofMillis(100), elections::finishCuts);
         broker.threads().repeat("absences", Duration.ofSeconds(5), absences::tidy);
         broker.threads()
                 .repeat(
@@ -102,7 +103,10 @@ public final class Mirror implements Component, Openings {
                 mirror = new LinkMirror(broker, link, repairs);
                 mirrors.put(link.name(), mirror);
                 mirror.start();
-            } else if (mirror != null && (delta.topicsDelta() != null || !link.equals(previous.link(link.name())))) {
+            } else if (mirror != null
+                    && (delta.topicsDelta() != null
+                            || delta.clusterDelta() != null
+                            || !link.equals(previous.link(link.name())))) {
                 mirror.leadersChanged();
             }
         }
@@ -118,7 +122,7 @@ public final class Mirror implements Component, Openings {
     @Override
     public boolean isOpen(Link link, Partition partition) {
         var log = partition.log();
-        return log.isEmpty() || !awaitsCut(log.get());
+        return !elections.isUnfinished(partition) && (log.isEmpty() || !awaitsCut(log.get()));
     }
 
     @Override

@@ -48,7 +48,7 @@ public final class MirrorHooks {
         if (linkOf(log.topicPartition()) == null) {
             return false;
         }
-        return (mirror().elections.isElecting() && mirror().elections.beforeEpoch(log))
+        return (mirror().elections.isElecting() && mirror().elections.beforeEpoch(log, leaderEpoch))
                 || mirror().checkpoints.assignLater(log, leaderEpoch, start);
     }
 

@@ -58,8 +58,7 @@ final class Reconciler {
                 }
             }
             aligned.keySet().removeIf(leader -> !leader.leads());
-            if (aligned.keySet().containsAll(Leader.of(broker, broker.view().topics(link)))
-                    || System.nanoTime() - deadline > 0) {
+            if (aligned.keySet().containsAll(Leader.of(broker, link)) || System.nanoTime() - deadline > 0) {
                 break;
             }
             LockSupport.parkNanos(POLL_NANOS);
@@ -83,7 +82,7 @@ final class Reconciler {
     }
 
     private Steps.Reconciled foresee(Link link) {
-        List<Leader> leaders = Leader.of(broker, broker.view().topics(link));
+        List<Leader> leaders = Leader.of(broker, link);
         Set<PartitionId> done = new HashSet<>();
         List<Suffix> suffixes = new ArrayList<>();
         if (leaders.isEmpty()) {
@@ -104,7 +103,7 @@ final class Reconciler {
                 .forEach(routes -> answers.put(
                         routes.keySet(),
                         CompletableFuture.supplyAsync(
-                                () -> sources.describe(List.copyOf(routes.values())),
+                                () -> sources.describe(routes, leader -> leader),
                                 broker.threads().workers())));
         answers.forEach((asked, answer) -> {
             SourceLogs.Described described = Futures.await(answer);
@@ -112,7 +111,8 @@ final class Reconciler {
             for (Leader leader : asked) {
                 SourceLogs.SourceLog source = logs.next();
                 if (source != null) {
-                    Alignment.Log own = Logs.describe(leader.log(), Map.of());
+                    Alignment.Log own = Logs.describe(
+                            leader.log(), Map.of(), source.log().lineage().eras());
                     long keepBelow = Alignment.of(
                                     own, source.log(), described.state().generation(), source.cut())
                             .keepBelow();

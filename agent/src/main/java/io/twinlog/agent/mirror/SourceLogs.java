@@ -12,6 +12,7 @@ import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.Lineage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ final class SourceLogs {
     /** To a broker of the writer. */
     record DescribeSources(String link, UUID linkId, List<Wanted> partitions) implements Call<Described> {}
 
-    record Wanted(PartitionId id, int sourceEpoch) {}
+    /** @param eras those of the asker's log */
+    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras) {}
 
     /** @param logs in the order asked; null where the broker does not lead in that epoch, or has not cut the log yet */
     record Described(LinkState state, List<@Nullable SourceLog> logs) {}
@@ -82,7 +84,7 @@ final class SourceLogs {
                             () -> logs.set(
                                     index,
                                     new SourceLog(
-                                            Logs.describe(leader.log(), cleanedBelow),
+                                            Logs.describe(leader.log(), cleanedBelow, wanted.eras()),
                                             leader.log().highWatermark(),
                                             cut))));
         }

@@ -11,12 +11,14 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -103,13 +105,15 @@ final class Sources {
         }
     }
 
-    /** @param routes all to one broker */
-    SourceLogs.Described describe(List<Route> routes) {
-        List<SourceLogs.Wanted> wanted = routes.stream()
-                .map(route -> new SourceLogs.Wanted(route.id(), route.sourceEpoch()))
-                .toList();
-        return call(
-                broker, link, routes.get(0).endpoint(), new SourceLogs.DescribeSources(link.name(), link.id(), wanted));
+    /** @param routes all to one broker, each with the local leader that asks */
+    <T> SourceLogs.Described describe(Map<T, Route> routes, Function<T, Leader> asker) {
+        List<SourceLogs.Wanted> wanted = new ArrayList<>();
+        routes.forEach((key, route) -> wanted.add(new SourceLogs.Wanted(
+                route.id(),
+                route.sourceEpoch(),
+                Logs.lineage(asker.apply(key).log()).eras())));
+        Endpoint to = routes.values().iterator().next().endpoint();
+        return call(broker, link, to, new SourceLogs.DescribeSources(link.name(), link.id(), wanted));
     }
 
     /** Calls one chosen broker of the other cluster. */

@@ -90,7 +90,7 @@ final class Tap {
             if (to > from
                     && (to - from + batch.sizeInBytes() > segmentBytes
                             || batch.lastOffset() - base > Integer.MAX_VALUE)) {
-                if (!appendChunk(records.slice(from, to - from), base, next)) {
+                if (!appendChunk(records.slice(from, to - from), next)) {
                     return false;
                 }
                 from = to;
@@ -99,15 +99,24 @@ final class Tap {
             to += batch.sizeInBytes();
             next = batch.nextOffset();
         }
-        return to == from || appendChunk(records.slice(from, to - from), base, next);
+        return to == from || appendChunk(records.slice(from, to - from), next);
     }
 
-    private boolean appendChunk(MemoryRecords chunk, long base, long next) {
+    private boolean appendChunk(MemoryRecords chunk, long next) {
         Leader leader = copy.leader;
         long end = leader.log().logEndOffset();
-        if (base < end && end < next && leader.log().isEmpty()) {
+        RecordBatch first = chunk.batches().iterator().next();
+        long base = first.baseOffset();
+        boolean straddles = base < end && end <= first.lastOffset();
+        if (straddles && leader.log().isEmpty()) {
             // The source's log starts inside its first batch.
             leader.exclusive(copy::mayChange, () -> leader.restart(base));
+        } else if (base < end) {
+            // A whole batch below the end is only a repeat: the source could not move the session on.
+            if (straddles) {
+                copy.contradicted();
+            }
+            return false;
         }
         leader.shared(copy::mayChange, () -> {
             try {

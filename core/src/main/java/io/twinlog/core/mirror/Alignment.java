@@ -9,7 +9,7 @@ package io.twinlog.core.mirror;
 public record Alignment(long keepBelow, Restart restart) {
     public enum Restart {
         NONE,
-        /** Nothing of it is left without the suffix, and the source reaches further back. */
+        /** Without its suffix, it holds nothing that the source still has. */
         EMPTY,
         /** The source has deleted records that were never copied. */
         GAP,
@@ -23,8 +23,11 @@ public record Alignment(long keepBelow, Restart restart) {
      * A log as one replica holds it.
      *
      * @param cleanedBelow how far compaction has read it; 0 if it never has
+     * @param conflict where its records contradict the other log although the epochs agree; NO_CONFLICT if nowhere
      */
-    public record Log(Lineage lineage, long cleanedBelow) {}
+    public record Log(Lineage lineage, long cleanedBelow, long conflict) {
+        public static final long NO_CONFLICT = Long.MAX_VALUE;
+    }
 
     /**
      * @param sourceBand the band that the source writes
@@ -32,7 +35,7 @@ public record Alignment(long keepBelow, Restart restart) {
      */
     public static Alignment of(Log copy, Log source, int sourceBand, long sourceCut) {
         Lineage own = copy.lineage();
-        long keepBelow = own.sharedEnd(source.lineage());
+        long keepBelow = Math.min(own.sharedEnd(source.lineage()), Math.min(copy.conflict(), source.conflict()));
         if (sourceCut >= 0 && !own.isEmpty() && own.startOfBand(sourceBand) == own.end()) {
             keepBelow = Math.min(keepBelow, sourceCut);
         }
@@ -48,7 +51,8 @@ public record Alignment(long keepBelow, Restart restart) {
             return keepBelow == sourceStart || keepBelow == copy.lineage().end() ? Restart.NONE : Restart.EMPTY;
         }
         if (keepBelow == sourceStart) {
-            return Restart.NONE;
+            // The source may start inside a batch, which only an empty log can take.
+            return keepBelow < copy.lineage().end() ? Restart.EMPTY : Restart.NONE;
         }
         if (keepBelow < copy.lineage().end() && copy.cleanedBelow() > keepBelow) {
             return Restart.COPY_CLEANED;

@@ -21,10 +21,10 @@ public final class AnswerSize {
     }
 
     public void timedOut() {
-bytes = SMALLEST;
-}
+        bytes = SMALLEST;
+    }
 
-/** @param delayNanos from the request to its answer, less the round trip */
+    /** @param delayNanos from the request to its answer, less the round trip */
     public void answered(int answerBytes, long delayNanos) {
         if (delayNanos > QUEUED_NANOS && answerBytes > SMALLEST) {
             bytes = Math.min(bytes, answerBytes / 2);

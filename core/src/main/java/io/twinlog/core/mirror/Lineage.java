@@ -65,6 +65,17 @@ public record Lineage(long start, long end, List<Era> eras) {
         }
     }
 
+    /**
+     * The other log's eras that begin earlier there than here. Either compaction had left a gap when this log was copied,
+     * or one epoch was written twice; only the records can tell.
+     */
+    public List<Era> begunEarlierIn(List<Era> others) {
+        return others.stream()
+                .filter(era ->
+                        era.start() >= start && has(era.leaderEpoch()) && era.start() < endOf(era.leaderEpoch() - 1))
+                .toList();
+    }
+
     private long endOf(int leaderEpoch) {
         for (Era era : eras) {
             if (era.leaderEpoch() > leaderEpoch) {

@@ -12,7 +12,19 @@ class AlignmentTest {
     private static final int NEW = EpochBands.firstEpoch(1);
 
     private static Alignment align(Lineage copy, long copyCleaned, Lineage source, long sourceCleaned, long cut) {
-        return Alignment.of(new Log(copy, copyCleaned), new Log(source, sourceCleaned), 1, cut);
+        return Alignment.of(
+                new Log(copy, copyCleaned, Log.NO_CONFLICT), new Log(source, sourceCleaned, Log.NO_CONFLICT), 1, cut);
+    }
+
+    @Test
+    void anEpochThatWasWrittenTwiceIsDroppedFromItsEarlierStart() {
+        Lineage copy = lineage(0, 105, 1, 0, NEW, 104);
+        Lineage source = lineage(0, 300, 1, 0, NEW, 166);
+
+        assertThat(source.begunEarlierIn(copy.eras())).containsExactly(new Lineage.Era(NEW, 104));
+        assertThat(copy.begunEarlierIn(source.eras())).isEmpty();
+        assertThat(Alignment.of(new Log(copy, 0, Log.NO_CONFLICT), new Log(source, 0, 104), 2, -1))
+                .isEqualTo(new Alignment(104, Restart.NONE));
     }
 
     @Test

@@ -1,9 +1,9 @@
 package io.twinlog.core.mirror;
 
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 
 class AnswerSizeTest {
     private static final int LIMIT = 8 << 20;
