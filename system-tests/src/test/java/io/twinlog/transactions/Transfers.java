@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -28,7 +29,12 @@ final class Transfers implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final String topic;
     private final int partitions;
+    private final List<Timing> timings = new ArrayList<>();
+    private volatile Duration pause = Duration.ZERO;
     private volatile boolean stopped;
+
+    /** @param whole from the transaction's beginning, which may have to wait for the last one's markers */
+    record Timing(Duration commit, Duration whole) {}
 
     Transfers(Sandbox sandbox, String cluster, String topic, int partitions, int count) {
         this.topic = topic;
@@ -54,6 +60,23 @@ final class Transfers implements AutoCloseable {
         return Set.copyOf(acknowledged);
     }
 
+    /** The mean rest between a producer's transactions. */
+    void pace(Duration mean) {
+        pause = mean;
+    }
+
+    /** Those since the last call. */
+    synchronized List<Timing> takeTimings() {
+        List<Timing> taken = List.copyOf(timings);
+        timings.clear();
+        return taken;
+    }
+
+    private synchronized void time(long begunNanos, long flushedNanos) {
+        long now = System.nanoTime();
+        timings.add(new Timing(Duration.ofNanos(now - flushedNanos), Duration.ofNanos(now - begunNanos)));
+    }
+
     Set<String> aborted() {
         return Set.copyOf(aborted);
     }
@@ -71,6 +94,8 @@ final class Transfers implements AutoCloseable {
             for (int count = 0; !stopped; count++) {
                 String name = id + "/" + count;
                 int first = random.nextInt(partitions);
+                LockSupport.parkNanos((long) (2 * random.nextDouble() * pause.toNanos()));
+                long begun = System.nanoTime();
                 producer.beginTransaction();
                 for (int leg = 0; leg < LEGS; leg++) {
                     producer.send(new ProducerRecord<>(topic, (first + leg) % partitions, name, name));
@@ -80,7 +105,9 @@ final class Transfers implements AutoCloseable {
                     aborted.add(name);
                     producer.abortTransaction();
                 } else {
+                    long flushed = System.nanoTime();
                     producer.commitTransaction();
+                    time(begun, flushed);
                     acknowledged.add(name);
                 }
             }
