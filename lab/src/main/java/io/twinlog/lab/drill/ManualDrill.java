@@ -87,7 +87,7 @@ public final class ManualDrill {
             return Clock.seconds(flip.endUs() - flip.startUs());
         }
         Rejoin rejoin = operator.rejoin();
-        operator.exportQuarantine(rejoin.site());
+        operator.exportQuarantines();
         return Clock.seconds(rejoin.endUs() - rejoin.startUs());
     }
 

@@ -10,6 +10,8 @@ import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
+import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Recorder;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.record.Timeline.Fault;
@@ -21,6 +23,7 @@ import io.twinlog.lab.sandbox.CommandRun;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -94,7 +97,7 @@ final class Operator {
                 whole.path("aborted_transactions"),
                 (number, entry) -> aborted.computeIfAbsent(number, n -> new HashSet<>())
                         .add(entry.required("first_offset").asLong()));
-        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted);
+        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted, suffixes(whole.path("suffixes")));
         flips.add(flip);
         save(command, whole);
         return flip;
@@ -104,22 +107,18 @@ final class Operator {
         Site site = writer().other();
         long startUs = Clock.nowUs();
         JsonNode report = order(site, "rejoin");
-        Map<Integer, Suffix> suffixes = new HashMap<>();
-        eachPartition(
-                report.path("partitions"),
-                (number, entry) -> suffixes.put(
-                        number,
-                        new Suffix(
-                                entry.required("suffix_start").asLong(),
-                                entry.required("suffix_end").asLong())));
-        Rejoin rejoin = new Rejoin(site, startUs, Clock.nowUs(), suffixes);
+        Rejoin rejoin = new Rejoin(site, startUs, Clock.nowUs(), suffixes(report.path("partitions")));
         rejoins.add(rejoin);
         save("rejoin", report);
         return rejoin;
     }
 
-    /** Records what a cluster's quarantine holds, in place of any earlier export. */
-    void exportQuarantine(Site site) {
+    /** Records what both clusters' quarantines hold, in place of any earlier export. */
+    void exportQuarantines() {
+        Arrays.stream(Site.values()).forEach(this::exportQuarantine);
+    }
+
+    private void exportQuarantine(Site site) {
         String lines = commands.run(site, "quarantine", "export").orThrow().stdout();
         try (Recorder recorder = new Recorder(workspace.quarantine(site));
                 MappingIterator<JsonNode> records =
@@ -127,12 +126,16 @@ final class Operator {
             eachPartition(() -> records, (number, entry) -> {
                 ByteBuffer value = ByteBuffer.wrap(
                         Base64.getDecoder().decode(entry.path("value").asText("")));
-                recorder.accept(Payload.read(
+                Read read = Payload.read(
                         number,
                         Role.QUARANTINE.at(site),
                         entry.required("offset").asLong(),
                         -1,
-                        value));
+                        value);
+                recorder.accept(read);
+                if (entry.path("transaction").asText().equalsIgnoreCase("committed")) {
+                    recorder.accept(new ExportedAsCommitted(read.transaction()));
+                }
             });
         } catch (IOException e) {
             throw new Refusal("The quarantine export of " + site + " could not be recorded (" + e + ").");
@@ -201,6 +204,18 @@ final class Operator {
             return Objects.requireNonNull(latest.get()).path("pending").isEmpty();
         });
         return Objects.requireNonNull(latest.get());
+    }
+
+    private Map<Integer, Suffix> suffixes(JsonNode entries) {
+        Map<Integer, Suffix> suffixes = new HashMap<>();
+        eachPartition(
+                entries,
+                (number, entry) -> suffixes.put(
+                        number,
+                        new Suffix(
+                                entry.required("suffix_start").asLong(),
+                                entry.required("suffix_end").asLong())));
+        return suffixes;
     }
 
     private void eachPartition(Iterable<JsonNode> entries, BiConsumer<Integer, JsonNode> action) {

@@ -104,7 +104,7 @@ final class Scenario {
                         rejoin.suffixes().values().stream()
                                 .mapToLong(suffix -> suffix.end() - suffix.start())
                                 .sum()));
-        operator.exportQuarantine(site);
+        operator.exportQuarantines();
     }
 
     private void electUncleanly() {

@@ -3,21 +3,23 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 
 import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** P1 and P6: tests the reported cuts, suffixes and quarantine against what clients saw. */
 record CutCheck(Evidence evidence) implements Check {
     @Override
     public void examine(PartitionHistory partition) {
+        for (Site site : Site.values()) {
+            partition.readsOf(Role.QUARANTINE.at(site)).forEach(read -> requireTruncated(partition, read));
+        }
         for (Flip flip : evidence.timeline().flips()) {
             Long cut = flip.cuts().get(partition.number);
             if (cut == null) {
@@ -67,21 +69,13 @@ record CutCheck(Evidence evidence) implements Check {
     private void requireSaved(PartitionHistory partition, Flip flip, long cut, Rejoin rejoin) {
         Excuses excuses = evidence.excuses();
         Suffix suffix = rejoin.suffixes().getOrDefault(partition.number, new Suffix(cut, cut));
+        Suffix dropped = flip.dropped().getOrDefault(partition.number, new Suffix(cut, cut));
         String reported = "the rejoin after " + flip.describe() + " reported " + suffix + " for the cut at " + cut;
         if (suffix.start() != cut && suffix.end() > suffix.start() && !excuses.tornNear(flip.startUs())) {
             partition.report(Rule.SUFFIX_REPORTED, reported);
         }
-        Map<Long, Set<Long>> exported = new HashMap<>();
-        for (Read read : partition.readsOf(Role.QUARANTINE.at(flip.from()))) {
-            exported.computeIfAbsent(read.offset(), offset -> new HashSet<>()).add(read.id());
-            if (partition.sendOf(read).isEmpty()) {
-                partition.report(Rule.SUFFIX_QUARANTINED, describe(read) + ", which nobody sent there");
-            } else if (suffix.start() > read.offset()
-                    && partition.log.holds(partition.sendOf(read).get())
-                    && !pastAnyCut(partition, read)) {
-                partition.report(Rule.SUFFIX_QUARANTINED, describe(read) + ", which was never truncated");
-            }
-        }
+        Set<Place> savedByOld = exported(partition, flip.from());
+        Set<Place> savedByNew = exported(partition, flip.to());
         for (Sent sent : partition.sent.values()) {
             if (!sent.acknowledged()
                     || partition.log.holds(sent)
@@ -89,19 +83,41 @@ record CutCheck(Evidence evidence) implements Check {
                     || excuses.cutOff(sent).filter(flip::equals).isEmpty()) {
                 continue;
             }
+            Place place = new Place(sent.offset(), sent.id());
             if (!suffix.contains(sent.offset())) {
                 partition.report(Rule.SUFFIX_REPORTED, describe(sent) + " was lost, but " + reported);
-            } else if (!exported.getOrDefault(sent.offset(), Set.of()).contains(sent.id())) {
+            } else if (!savedByOld.contains(place)) {
                 partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(sent) + " was lost and is not in the export of " + flip.from());
             }
+            if (dropped.contains(sent.offset()) && !savedByNew.contains(place)) {
+                partition.report(
+                        Rule.SUFFIX_QUARANTINED,
+                        describe(sent) + " was cut off and is not in the export of " + flip.to());
+            }
         }
     }
 
-    /** A retry can land on the very offset from which its first copy was truncated. */
-    private boolean pastAnyCut(PartitionHistory partition, Read read) {
-        Sent sent = partition.sendOf(read).orElseThrow();
-        return evidence.excuses().cutOff(sent).isPresent() || evidence.excuses().torn(sent.sentUs(), sent.doneUs());
+    private record Place(long offset, long id) {}
+
+    private static Set<Place> exported(PartitionHistory partition, Site site) {
+        return partition.readsOf(Role.QUARANTINE.at(site)).stream()
+                .map(read -> new Place(read.offset(), read.id()))
+                .collect(Collectors.toSet());
+    }
+
+    /** A retry can land on the very offset from which its first copy was truncated, so that is allowed. */
+    private void requireTruncated(PartitionHistory partition, Read exported) {
+        Excuses excuses = evidence.excuses();
+        Sent sent = partition.sent.get(exported.id());
+        if (sent == null) {
+            partition.report(Rule.SUFFIX_QUARANTINED, describe(exported) + ", which nobody sent there");
+        } else if (partition.log.holds(sent)
+                && excuses.failoversDuring(sent.sentUs(), sent.doneUs())
+                        .noneMatch(flip -> Excuses.pastCut(flip, partition.number, exported.offset()))
+                && !excuses.torn(sent.sentUs(), sent.doneUs())) {
+            partition.report(Rule.SUFFIX_QUARANTINED, describe(exported) + ", which was never truncated");
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Timeline.Flip;
@@ -76,12 +77,21 @@ final class TransactionCheck implements Check {
                         && (end.outcome() == Outcome.COMMITTED
                                 || end.endingUs() > flip.endUs()
                                 || (flip.step() != Step.FAILOVER_ISOLATED && end.endingUs() > flip.startUs())))
-                .filter(flip ->
-                        !flip.aborted().getOrDefault(partition.number, Set.of()).contains(first.offset()))
+                .filter(flip -> !listed(partition, flip, first))
                 .ifPresent(flip -> partition.report(
                         Rule.ABORT_REPORTED,
                         describeEnd(end) + " was open from offset " + first.offset() + ", but " + flip.describe()
                                 + " does not list it"));
+    }
+
+    /** If an unclean election lost a marker, Kafka takes the producer's next transaction for the rest of that one. */
+    private boolean listed(PartitionHistory partition, Flip flip, Read first) {
+        Set<Long> offsets = flip.aborted().getOrDefault(partition.number, Set.of());
+        return offsets.contains(first.offset())
+                || offsets.stream()
+                        .flatMap(offset -> partition.log.at(offset).flatMap(partition::sendOf).stream())
+                        .anyMatch(earlier -> Client.ownerOf(earlier.id()).equals(Client.ownerOf(first.id()))
+                                && evidence.excuses().tornNear(earlier.doneUs()));
     }
 
     private void requireListTrue(PartitionHistory partition, Flip flip) {
@@ -119,6 +129,12 @@ final class TransactionCheck implements Check {
                 judge(end, fates.getOrDefault(end.transaction(), new Fate()));
             }
         }
+        evidence.general(ExportedAsCommitted.class)
+                .map(exported -> ended.get(exported.transaction()))
+                .filter(end -> end != null && end.outcome() == Outcome.ABORTED && !torn(end))
+                .distinct()
+                .forEach(end -> evidence.findings()
+                        .add(Rule.SUFFIX_QUARANTINED, "the export calls " + describeEnd(end) + " committed"));
     }
 
     private void judge(Ended end, Fate fate) {

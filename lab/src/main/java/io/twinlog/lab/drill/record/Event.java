@@ -63,6 +63,9 @@ public sealed interface Event {
     record Ended(long transaction, int records, Outcome outcome, long beganUs, long endingUs, long doneUs)
             implements Event {}
 
+    /** A quarantine export gave a record of this transaction as committed. */
+    record ExportedAsCommitted(long transaction) implements Event {}
+
     /** An error that an application could not have carried on from. */
     record Failed(Client client, String error, long atUs) implements Event {}
 

@@ -6,6 +6,7 @@ import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarlong;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
@@ -53,6 +54,8 @@ final class EventCodec {
             write(out, 'P', e.partition(), e.reader().code(), e.position(), e.logEnd());
         } else if (event instanceof Ended e) {
             write(out, 'T', e.transaction(), e.records(), e.outcome().ordinal(), e.beganUs(), e.endingUs(), e.doneUs());
+        } else if (event instanceof ExportedAsCommitted e) {
+            write(out, 'X', e.transaction());
         } else if (event instanceof Refreshed e) {
             write(out, 'M', e.client().code(), e.atUs());
         } else if (event instanceof Failed e) {
@@ -90,6 +93,7 @@ final class EventCodec {
                 long[] f = fields(in, 6);
                 yield new Ended(f[0], (int) f[1], Outcome.values()[(int) f[2]], f[3], f[4], f[5]);
             }
+            case 'X' -> new ExportedAsCommitted(readVarlong(in));
             case 'M' -> {
                 long[] f = fields(in, 2);
                 yield new Refreshed(client(f[0]), f[1]);

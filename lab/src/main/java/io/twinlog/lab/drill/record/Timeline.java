@@ -22,9 +22,16 @@ public record Timeline(
      * @param startUs when the command was first given
      * @param cuts the reported cut offset of each partition
      * @param aborted by partition, the first offset of each transaction reported as aborted at the cut
+     * @param dropped what the new writer had received past the cut, and says that it quarantined
      */
     public record Flip(
-            Step step, Site to, long startUs, long endUs, Map<Integer, Long> cuts, Map<Integer, Set<Long>> aborted) {
+            Step step,
+            Site to,
+            long startUs,
+            long endUs,
+            Map<Integer, Long> cuts,
+            Map<Integer, Set<Long>> aborted,
+            Map<Integer, Suffix> dropped) {
         public Site from() {
             return to.other();
         }

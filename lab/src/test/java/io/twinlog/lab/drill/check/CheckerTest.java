@@ -19,12 +19,14 @@ import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
 import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Suffix;
 import java.io.IOException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -206,6 +208,25 @@ class CheckerTest {
     void p6CatchesALostRecordThatIsNotInQuarantine() throws IOException {
         story.forgetReads(PLAIN, CUT, reader -> reader.role() == Role.QUARANTINE);
         assertBroken(Rule.SUFFIX_QUARANTINED, "not in the export of east");
+    }
+
+    @Test
+    void p6CatchesANewWriterThatDroppedARecordWithoutSavingIt() throws IOException {
+        story.dropped.put(PLAIN, new Suffix(CUT, CUT + 1));
+        assertBroken(Rule.SUFFIX_QUARANTINED, "not in the export of west");
+    }
+
+    @Test
+    void p6CatchesASurvivorInQuarantine() throws IOException {
+        story.events.add(read(Role.QUARANTINE.at(Site.EAST), story.stored(PLAIN, 2), 66));
+        assertBroken(Rule.SUFFIX_QUARANTINED, "never truncated");
+    }
+
+    @Test
+    void p6CatchesAnAbortedTransactionExportedAsCommitted() throws IOException {
+        story.events.add(new Ended(Story.TRANSACTOR.id(9), 1, Outcome.ABORTED, us(39), us(39), us(39)));
+        story.events.add(new ExportedAsCommitted(Story.TRANSACTOR.id(9)));
+        assertBroken(Rule.SUFFIX_QUARANTINED, "the export calls transaction transactor-0#9");
     }
 
     @Test

@@ -66,6 +66,7 @@ final class Story implements Recording {
     final Map<Integer, Long> cuts = new HashMap<>();
     final Map<Integer, Set<Long>> aborted = new HashMap<>(Map.of(DEBITS, Set.of(2L), CREDITS, Set.of(2L)));
     final Map<Integer, Suffix> suffixes = new HashMap<>();
+    final Map<Integer, Suffix> dropped = new HashMap<>();
     final List<Fault> faults = new ArrayList<>();
     Step step = Step.FAILOVER;
     private int sequence;
@@ -182,7 +183,7 @@ final class Story implements Recording {
         Timeline timeline = new Timeline(
                 0,
                 us(100),
-                List.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted)),
+                List.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped)),
                 step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes)),
                 faults,
                 List.of());

@@ -8,6 +8,7 @@ import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
@@ -30,7 +31,8 @@ class RecorderTest {
     private static final List<Event> GENERAL = List.of(
             new Ended(CLIENT.id(1), 3, Outcome.REFUSED, NOW_US, NOW_US + 1, NOW_US + 2),
             new Failed(CLIENT, "fenced", NOW_US),
-            new Refreshed(CLIENT, NOW_US));
+            new Refreshed(CLIENT, NOW_US),
+            new ExportedAsCommitted(CLIENT.id(1)));
     private static final List<Event> OF_PARTITION = List.of(
             new Sent(300, CLIENT.id(2), 0, 64, false, -1, NOW_US, NOW_US + 5),
             new Read(300, CLIENT, 7, 1 << 20, CLIENT.id(3), CLIENT.id(4), CLIENT.id(5), NOW_US),
