@@ -51,6 +51,7 @@ final class Contacts {
     final Line witnessLine = new Line();
     private final Site site;
     private final Runnable onNews;
+    private final WitnessRoute witnessRoute;
     private @Nullable Link peer;
     private boolean peerLacksLink;
     private @Nullable Standing standing;
@@ -60,6 +61,7 @@ final class Contacts {
     Contacts(Site site, Runnable onNews) {
         this.site = site;
         this.onNews = onNews;
+        witnessRoute = new WitnessRoute(site);
     }
 
     /** The other cluster's latest known state. It was committed there, but may be old. */
@@ -149,12 +151,10 @@ final class Contacts {
 
     private CompletableFuture<Standing> tell(Link own, @Nullable UUID boot) {
         TellWitness call = TellWitness.of(own, site.cluster.clusterId(), boot);
-        return witnessLine
-                .watch(site.call(new Address.Witness(own.spec().witness()), call, Site.QUICK))
-                .thenApply(answer -> {
-                    standing = answer;
-                    onNews.run();
-                    return answer;
-                });
+        return witnessLine.watch(witnessRoute.tell(own, call)).thenApply(answer -> {
+            standing = answer;
+            onNews.run();
+            return answer;
+        });
     }
 }

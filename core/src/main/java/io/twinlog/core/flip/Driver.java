@@ -129,6 +129,10 @@ public final class Driver {
                 DriverCalls.GreetCluster.class,
                 Audience.NODE_AT_ANY_BROKER,
                 (call, by) -> completedFuture(new DriverCalls.Greeting(site.cluster.clusterId())));
+        calls.serve(
+                DriverCalls.RelayToWitness.class,
+                Audience.NODE_AT_ANY_BROKER,
+                (call, by) -> WitnessRoute.relay(site, call.call()));
         calls.serve(DriverCalls.ConfirmView.class, Audience.NODE_AT_ANY_BROKER, (call, by) -> confirm(call.link()));
     }
 

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkVersion;
@@ -51,6 +52,9 @@ public interface DriverCalls {
 
     /** To the standby: returns when it holds the fenced writer's term and settings, and everything up to the point. */
     record CatchUp(Link writer, Positions point) implements Call<Done> {}
+
+    /** To any broker of this cluster. */
+    record RelayToWitness(LeaseCalls.TellWitness call) implements Call<LeaseCalls.Standing> {}
 
     /** To each broker: returns when it has applied this state of the link, or a later one. */
     record ConfirmView(LinkVersion link) implements Call<Done> {}

@@ -23,6 +23,7 @@ final class Faults {
                 this::restartWitness,
                 this::restartWitness,
                 this::strandBroker,
+                this::confineBroker,
                 this::lagBroker,
                 this::pauseBroker,
                 this::restartBroker,
@@ -109,6 +110,11 @@ final class Faults {
     private void strandBroker() {
         SimBroker broker = anyBroker();
         broker.strandedUntil = until(broker + " is stranded");
+    }
+
+    private void confineBroker() {
+        SimBroker broker = anyBroker();
+        broker.confinedUntil = until(broker + " is cut off from the other sites");
     }
 
     private void lagBroker() {

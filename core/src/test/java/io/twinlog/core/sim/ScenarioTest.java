@@ -72,6 +72,15 @@ class ScenarioTest {
         assertThat(timeUntilOpen(Kind.FAILOVER)).isLessThan(5000);
     }
 
+    @Test
+    void aDriverThatCannotReachTheWitnessFailsOverThroughAnotherBroker() {
+        world.west.brokers.get(0).confinedUntil = Long.MAX_VALUE;
+        world.faults.kill(world.east);
+        world.clock.runFor(3000);
+
+        assertThat(timeUntilOpen(Kind.FAILOVER)).isLessThan(5000);
+    }
+
     private long timeUntilOpen(Kind kind) {
         long start = world.clock.millis();
         order(world.west, kind, 30_000);

@@ -40,6 +40,8 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     long laggingUntil;
     /** Until then it reaches no node of its own cluster, but still the other sites. */
     long strandedUntil;
+    /** Until then it reaches only its own cluster. */
+    long confinedUntil;
 
     private final World world;
     private final LeaseKeeper leases;

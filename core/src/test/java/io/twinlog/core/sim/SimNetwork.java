@@ -78,6 +78,10 @@ final class SimNetwork {
 
     private void send(SimBroker caller, Address to, Call<?> call, BiConsumer<Object, Throwable> reply) {
         SimCluster own = caller.cluster;
+        if (world.clock.millis() < caller.confinedUntil
+                && (to instanceof Address.Witness || to instanceof Address.Peer)) {
+            return;
+        }
         if (to instanceof Address.Witness address) {
             SimWitness witness = world.witnesses.get(address.url());
             between(own.id, witness.url, () -> {
