@@ -27,7 +27,8 @@ final class Dismissals {
 
     private final Requests requests;
     private final Loop loop;
-    private final Recent<String, Long> toldNanos = new Recent<>(MAX_CONNECTIONS);
+    private final Recent<String, Long> refusedNanos = new Recent<>(MAX_CONNECTIONS);
+    private final Recent<String, Long> directedNanos = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Boolean> strangers = new Recent<>(MAX_CONNECTIONS);
 
     Dismissals(Requests requests, Loop loop) {
@@ -46,10 +47,14 @@ final class Dismissals {
         return strangers.get(request.context().connectionId) == null;
     }
 
-    /** Notes that a connection's client is told to leave, and returns whether it was told just before. */
-    boolean toldAgain(Request request) {
+    /** Notes that a connection's client is given other brokers to try, and returns whether it was just before. */
+    boolean directedAgain(Request request) {
+        return again(directedNanos, request);
+    }
+
+    private static boolean again(Recent<String, Long> visits, Request request) {
         long now = System.nanoTime();
-        Long before = toldNanos.put(request.context().connectionId, now);
+        Long before = visits.put(request.context().connectionId, now);
         return before != null && now - before < SAME_VISIT_NANOS;
     }
 
@@ -65,7 +70,7 @@ final class Dismissals {
             requests.fail(request, Errors.FETCH_SESSION_ID_NOT_FOUND.exception());
             return;
         }
-        boolean again = toldAgain(request);
+        boolean again = again(refusedNanos, request);
         if (again && hangUp) {
             hangUp(request);
         } else if (fetch != null) {

@@ -84,8 +84,8 @@ public final class Following implements Component {
     }
 
     private boolean greet(Request request, ApiVersionsRequestData hello, Link link, Route route) {
-        if (route == Route.AWAY) {
-            // Clients prefer any broker that they are connected to, so this one must look dead.
+        if (route == Route.AWAY && watch(link).peer().brokers(Directions.listener(request)).isEmpty()) {
+            // Clients prefer any broker that they are connected to, so one that cannot name another must look dead.
             dismissals.hangUp(request);
             return true;
         }
@@ -136,7 +136,7 @@ public final class Following implements Component {
         if (route == Route.AWAY
                 && request.body() instanceof MetadataRequest asked
                 && !peer.brokers(Directions.listener(request)).isEmpty()
-                && !dismissals.toldAgain(request)) {
+                && !dismissals.directedAgain(request)) {
             asked.data().setAllowAutoTopicCreation(false);
             return false;
         }
@@ -160,7 +160,7 @@ public final class Following implements Component {
         if (away) {
             BrokerLists.keepOnly(broker.brokerId(), metadata);
         }
-        if (away || watch.peerAnswers()) {
+        if (away || watch.peerIsWorthListing()) {
             BrokerLists.addSpares(request, metadata, watch.peer().brokers(Directions.listener(request)));
         }
         return response;

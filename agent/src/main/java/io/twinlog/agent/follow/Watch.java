@@ -20,6 +20,7 @@ final class Watch {
     private static final long HURRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long LISTED_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final long LEASE_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Broker broker;
@@ -64,6 +65,11 @@ final class Watch {
 
     boolean peerAnswers() {
         return heard.isFresh();
+    }
+
+    /** A region often loses its line before it dies, and its clients must not forget the standby in between. */
+    boolean peerIsWorthListing() {
+        return System.nanoTime() - heard.nanos() < LISTED_NANOS;
     }
 
     private void tick() {
