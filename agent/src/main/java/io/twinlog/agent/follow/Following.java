@@ -84,7 +84,8 @@ public final class Following implements Component {
     }
 
     private boolean greet(Request request, ApiVersionsRequestData hello, Link link, Route route) {
-        if (route == Route.AWAY && watch(link).peer().brokers(Directions.listener(request)).isEmpty()) {
+        if (route == Route.AWAY
+                && watch(link).peer().brokers(Directions.listener(request)).isEmpty()) {
             // Clients prefer any broker that they are connected to, so one that cannot name another must look dead.
             dismissals.hangUp(request);
             return true;
