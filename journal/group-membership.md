@@ -40,3 +40,10 @@ run both kinds of outcome.
 The first switchover on real clusters carried no member, though the first failover did. The old writer dismissed its
 members as soon as it had handed over, and the standby, which was still fetching, mirrored the dismissal and installed
 that. The old writer now waits until it has read the new writer's mark.
+
+## What it costs
+
+3,000 new-protocol groups with one member and 20 offsets each, on 2 x 3 brokers with 50 coordinators, went through three
+switchovers, a failover and a restart, while the offsets logs were being compacted. All 60,000 offsets were there after
+each, and each of the 3,000 members' next heartbeat was accepted. The settle phase took 280, 665, 513 and 378 ms. This was
+one run, on a 32-core machine at a load average near 57 and without the optimising compiler, so it is no benchmark.

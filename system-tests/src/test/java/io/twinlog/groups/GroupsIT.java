@@ -253,6 +253,10 @@ class GroupsIT {
 
         assertThat(east.offset("unsettled", LOSSY)).isEqualTo(200);
         assertThat(east.offset("waiting", OFFLINE)).isEqualTo(100);
+        soon().untilAsserted(() -> assertThat(sandbox.twinlog(EAST, "history")
+                        .findValues("rewound_groups")
+                        .toString())
+                .contains("waiting"));
     }
 
     @Test

@@ -1,8 +1,6 @@
 package io.twinlog.agent.groups;
 
-import java.util.List;
 import net.bytebuddy.asm.Advice;
-import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -58,13 +56,6 @@ final class GroupAdvice {
                 @Advice.This GroupCoordinatorShard shard,
                 @Advice.Return(readOnly = false) CoordinatorResult<Void, CoordinatorRecord> result) {
             result = GroupHooks.expiring(shard, result);
-        }
-    }
-
-    static final class Listing {
-        @Advice.OnMethodExit
-        static void exit(@Advice.Return(readOnly = false) List<ListedGroup> groups) {
-            groups = GroupHooks.listed(groups);
         }
     }
 }

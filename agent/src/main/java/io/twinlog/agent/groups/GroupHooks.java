@@ -1,14 +1,12 @@
 package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.core.groups.GroupMark;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
-import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
@@ -72,12 +70,6 @@ public final class GroupHooks {
     public static CoordinatorResult<Void, CoordinatorRecord> expiring(
             GroupCoordinatorShard shard, CoordinatorResult<Void, CoordinatorRecord> result) {
         return new CoordinatorResult<>(gate().mayExpire(shard, result.records()), result.isAtomic());
-    }
-
-    public static List<ListedGroup> listed(List<ListedGroup> groups) {
-        return groups.stream()
-                .filter(group -> !GroupMark.isReserved(group.groupId()))
-                .toList();
     }
 
     private static GroupGate gate() {

@@ -3,13 +3,13 @@ package io.twinlog.agent.groups;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -209,14 +209,16 @@ final class Keeper {
     }
 
     private void clamp(Cuts cuts, boolean startSessions) {
-        coordinator.run((shard, records) -> {
-            if (shard.link().phase().writerSide() && shard.link().generation() == cuts.generation()) {
-                StoredOffsets.clampAll(shard, cuts, false, records);
-                if (startSessions) {
-                    shard.startSessions();
-                }
+        Set<String> all = new HashSet<>(rewound);
+        all.addAll(coordinator.run((shard, records) -> {
+            if (!shard.link().phase().writerSide() || shard.link().generation() != cuts.generation()) {
+                return Set.<String>of();
             }
-            return Done.DONE;
-        });
+            if (startSessions) {
+                shard.startSessions();
+            }
+            return StoredOffsets.clampAll(shard, cuts, false, records);
+        }));
+        rewound = all;
     }
 }

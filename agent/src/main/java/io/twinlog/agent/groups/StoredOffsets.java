@@ -6,7 +6,9 @@ import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -15,8 +17,13 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 final class StoredOffsets {
     private StoredOffsets() {}
 
-    /** @param allAreOld whether no client has committed in this generation yet */
-    static void clampAll(Shard shard, Cuts cuts, boolean allAreOld, List<CoordinatorRecord> records) {
+    /**
+     * Returns the groups that had read lost records.
+     *
+     * @param allAreOld whether no client has committed in this generation yet
+     */
+    static Set<String> clampAll(Shard shard, Cuts cuts, boolean allAreOld, List<CoordinatorRecord> records) {
+        Set<String> rewound = new HashSet<>();
         for (String group : shard.names()) {
             for (Slot slot : shard.slots(group)) {
                 Commit commit = shard.offset(group, slot);
@@ -24,9 +31,11 @@ final class StoredOffsets {
                         && limit(shard, cuts, allAreOld, group, slot) instanceof CommitLimit.At at
                         && commit.offset() > at.end().offset()) {
                     records.add(GroupRecords.offset(group, slot, commit.at(at.end())));
+                    rewound.add(group);
                 }
             }
         }
+        return rewound;
     }
 
     /** A late cut opens its partition before {@link #clampAll} has run, so answers are clamped too. */

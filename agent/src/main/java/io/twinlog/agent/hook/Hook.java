@@ -246,9 +246,6 @@ enum Hook {
             "cleanupGroupMetadata",
             0,
             "groups.GroupAdvice$Expire"),
-    /** Hides the group that holds a link's marks. */
-    GROUP_LIST(
-            "org.apache.kafka.coordinator.group.GroupCoordinatorShard", "listGroups", 3, "groups.GroupAdvice$Listing"),
 
     // Producers and following clients.
     /** Refuses a client's write unless this cluster is the writer. */
