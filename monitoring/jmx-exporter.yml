@@ -54,7 +54,7 @@ rules:
     labels: {link: "$1"}
   - pattern: 'twinlog<type=Link, name=RecordsAtRisk, link=([^,>]+)><>Value'
     name: twinlog_link_records_at_risk
-    help: Records that a failover would lose now
+    help: Copied records that a failover would cut now
     type: GAUGE
     labels: {link: "$1"}
   - pattern: 'twinlog<type=Link, name=UnprotectedTopicCount, link=([^,>]+)><>Value'

@@ -47,7 +47,9 @@ final class TopicGuard {
     }
 
     Optional<ApiError> grow(String topic) {
-        return check(() -> readOnly(topic, "add partitions to"));
+        return check(() -> Internal.isInternal(topic) && !log.links().isEmpty()
+                ? Optional.of("Twinlog's links depend on the partition count of " + topic + "; delete every link before changing it.")
+                : readOnly(topic, "add partitions to"));
     }
 
     Optional<ApiError> delete(Uuid id) {
@@ -94,7 +96,7 @@ final class TopicGuard {
                         .filter(link -> !link.phase().writerSide() || MetadataLog.isShadow(link.spec(), topic))
                         .map(
                                 link -> "A standby's copy of " + topic
-                                        + " never elects a leader uncleanly; start a broker that held an in-sync replica, with an empty disk if need be."));
+                                        + " never elects a leader uncleanly; start the brokers that held its in-sync replicas, with empty disks if need be, and order a preferred election."));
     }
 
     /** Puts the partitions that Kafka has just planned, from the given record on, into their band. */

@@ -1,6 +1,7 @@
 package io.twinlog.agent.status;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;
@@ -15,9 +16,14 @@ final class ClusterProblems {
     static List<Problem> of(LinkView view, Link link) {
         List<String> leaderless = new ArrayList<>();
         List<String> alone = new ArrayList<>();
+ List<String> worn = new ArrayList<>();
+ int wornFrom = EpochBands.firstEpoch(link.state().localBand()) + EpochBands.WIDTH / 2;
         for (TopicImage topic : view.topics(link)) {
             topic.partitions().forEach((index, partition) -> {
-                if (!partition.hasLeader()) {
+                if (partition.leaderEpoch >= wornFrom) {
+ worn.add(topic.name() + "-" + index);
+ }
+ if (!partition.hasLeader()) {
                     leaderless.add(topic.name() + "-" + index);
                 } else if (partition.isr.length == 1 && partition.replicas.length > 1) {
                     alone.add(topic.name() + "-" + index);
@@ -33,6 +39,10 @@ final class ClusterProblems {
                     "There is no leader for " + Names.some(leaderless)
                             + (standby ? ", which a failover would leave closed." : "."),
                     "Start the brokers that hold their replicas."));
+        }
+        if (!worn.isEmpty()) {
+            problems.add(new Problem("epochs-low", false, "Over half of this generation's leader epochs are used in " + Names.some(worn) + ".",
+                    "Find out why leaders change so often, and switch over and back before they run out."));
         }
         if (standby && !alone.isEmpty()) {
             problems.add(new Problem(

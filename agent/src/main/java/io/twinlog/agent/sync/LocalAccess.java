@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The ACLs, quotas, SCRAM credentials and group settings of this cluster that concern a link. */
 final class LocalAccess {
     private final Set<String> superUsers;
+ private final boolean enforced;
 
     /** The attachment that lists what has crossed over. It holds fingerprints of names, and no value. */
     record Ledger(List<String> fingerprints) {
@@ -36,9 +37,10 @@ final class LocalAccess {
     }
 
     /** Sorted, so that equal listings have equal digests. */
-    record Listing(List<AccessEntry> entries, Ledger ledger, List<String> superUsers) {}
+    record Listing(List<AccessEntry> entries, Ledger ledger, List<String> superUsers, boolean enforced) {}
 
     LocalAccess(Broker broker) {
+ enforced = !broker.server().config().getString("authorizer.class.name").isBlank();
         String names = String.valueOf(broker.server().config().originals().getOrDefault("super.users", ""));
         superUsers = Arrays.stream(names.split(";")).map(String::trim).collect(Collectors.toCollection(TreeSet::new));
     }
@@ -53,10 +55,15 @@ final class LocalAccess {
                 .map(entry -> imported.contains(entry.fingerprint()) ? entry.asImported() : entry)
                 .sorted(Comparator.comparing(AccessEntry::toString))
                 .toList();
-        return new Listing(entries, ledger(view, link), List.copyOf(superUsers));
+        return new Listing(entries, ledger(view, link), List.copyOf(superUsers), enforced);
     }
 
-    AccessScope scope(Link link, List<String> peerSuperUsers) {
+    /** Whether this cluster checks ACLs at all. */
+ boolean enforced() {
+ return enforced;
+ }
+
+ AccessScope scope(Link link, List<String> peerSuperUsers) {
         Set<String> both = new HashSet<>(superUsers);
         both.addAll(peerSuperUsers);
         return new AccessScope(link.spec(), both);
