@@ -177,7 +177,7 @@ class LinkLifeIT {
                         assertThatThrownBy(() -> west.delete(topic)).hasMessageContaining("delete every link"));
         west.set("orders", "leader.replication.throttled.replicas", "*");
         west.grow("own", 3);
- assertThatThrownBy(() -> east.grow("__consumer_offsets", 99)).hasMessageContaining("partition count");
+        assertThatThrownBy(() -> east.grow("__consumer_offsets", 99)).hasMessageContaining("partition count");
     }
 
     @Test
@@ -371,7 +371,10 @@ class LinkLifeIT {
         sandbox.start("west/" + replicas.get(1));
         // Kafka holds no election of its own when the replica moves to the new disk.
         eventually(() -> {
-            west.admin.electLeaders(ElectionType.PREFERRED, Set.of(new TopicPartition("risky", 0))).partitions().get();
+            west.admin
+                    .electLeaders(ElectionType.PREFERRED, Set.of(new TopicPartition("risky", 0)))
+                    .partitions()
+                    .get();
             assertThat(west.describe("risky").partitions().get(0).leader().id()).isEqualTo(replicas.get(1));
         });
         eventually(() -> assertThat(west.end("risky", 0).offset()).isEqualTo(3));

@@ -48,7 +48,8 @@ final class TopicGuard {
 
     Optional<ApiError> grow(String topic) {
         return check(() -> Internal.isInternal(topic) && !log.links().isEmpty()
-                ? Optional.of("Twinlog's links depend on the partition count of " + topic + "; delete every link before changing it.")
+                ? Optional.of("Twinlog's links depend on the partition count of " + topic
+                        + "; delete every link before changing it.")
                 : readOnly(topic, "add partitions to"));
     }
 

@@ -16,14 +16,14 @@ final class ClusterProblems {
     static List<Problem> of(LinkView view, Link link) {
         List<String> leaderless = new ArrayList<>();
         List<String> alone = new ArrayList<>();
- List<String> worn = new ArrayList<>();
- int wornFrom = EpochBands.firstEpoch(link.state().localBand()) + EpochBands.WIDTH / 2;
+        List<String> worn = new ArrayList<>();
+        int wornFrom = EpochBands.firstEpoch(link.state().localBand()) + EpochBands.WIDTH / 2;
         for (TopicImage topic : view.topics(link)) {
             topic.partitions().forEach((index, partition) -> {
                 if (partition.leaderEpoch >= wornFrom) {
- worn.add(topic.name() + "-" + index);
- }
- if (!partition.hasLeader()) {
+                    worn.add(topic.name() + "-" + index);
+                }
+                if (!partition.hasLeader()) {
                     leaderless.add(topic.name() + "-" + index);
                 } else if (partition.isr.length == 1 && partition.replicas.length > 1) {
                     alone.add(topic.name() + "-" + index);
@@ -41,7 +41,10 @@ final class ClusterProblems {
                     "Start the brokers that hold their replicas."));
         }
         if (!worn.isEmpty()) {
-            problems.add(new Problem("epochs-low", false, "Over half of this generation's leader epochs are used in " + Names.some(worn) + ".",
+            problems.add(new Problem(
+                    "epochs-low",
+                    false,
+                    "Over half of this generation's leader epochs are used in " + Names.some(worn) + ".",
                     "Find out why leaders change so often, and switch over and back before they run out."));
         }
         if (standby && !alone.isEmpty()) {

@@ -81,9 +81,12 @@ final class AccessSync {
         }
         List<Problem> problems = problems(withheld, plan.conflicts(), refused);
         if (writer.enforced() != access.enforced()) {
-            problems.add(new Problem("authorizer-differs", false, access.enforced()
-                    ? "The standby checks ACLs and the writer does not, so applications may lack grants after a flip."
-                    : "The writer checks ACLs and the standby does not, so anyone who reaches the standby can read its copies.",
+            problems.add(new Problem(
+                    "authorizer-differs",
+                    false,
+                    access.enforced()
+                            ? "The standby checks ACLs and the writer does not, so applications may lack grants after a flip."
+                            : "The writer checks ACLs and the standby does not, so anyone who reaches the standby can read its copies.",
                     "Give both clusters the same authorizer.class.name."));
         }
         return problems;

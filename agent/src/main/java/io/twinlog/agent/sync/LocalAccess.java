@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The ACLs, quotas, SCRAM credentials and group settings of this cluster that concern a link. */
 final class LocalAccess {
     private final Set<String> superUsers;
- private final boolean enforced;
+    private final boolean enforced;
 
     /** The attachment that lists what has crossed over. It holds fingerprints of names, and no value. */
     record Ledger(List<String> fingerprints) {
@@ -40,7 +40,7 @@ final class LocalAccess {
     record Listing(List<AccessEntry> entries, Ledger ledger, List<String> superUsers, boolean enforced) {}
 
     LocalAccess(Broker broker) {
- enforced = !broker.server().config().getString("authorizer.class.name").isBlank();
+        enforced = !broker.server().config().getString("authorizer.class.name").isBlank();
         String names = String.valueOf(broker.server().config().originals().getOrDefault("super.users", ""));
         superUsers = Arrays.stream(names.split(";")).map(String::trim).collect(Collectors.toCollection(TreeSet::new));
     }
@@ -59,11 +59,11 @@ final class LocalAccess {
     }
 
     /** Whether this cluster checks ACLs at all. */
- boolean enforced() {
- return enforced;
- }
+    boolean enforced() {
+        return enforced;
+    }
 
- AccessScope scope(Link link, List<String> peerSuperUsers) {
+    AccessScope scope(Link link, List<String> peerSuperUsers) {
         Set<String> both = new HashSet<>(superUsers);
         both.addAll(peerSuperUsers);
         return new AccessScope(link.spec(), both);
