@@ -27,6 +27,7 @@ import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.server.replica.ReplicaState;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition that this broker leads, during one local leader epoch. Every change of its log that mirroring makes is
@@ -92,9 +93,19 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     /** The same for work that drops records: no append, read or election overlaps it. */
     boolean exclusive(BooleanSupplier condition, Runnable work) {
+        Object before = end();
         boolean ran = locked(Internals.lock(partition).writeLock(), condition, work);
-        wakeReaders();
+        // A waiting fetch looks at all of its partitions, so waking it for each of them would take quadratic time.
+        if (end() != before) {
+            wakeReaders();
+        }
         return ran;
+    }
+
+    /** Another object after any append, truncation or roll. */
+    private @Nullable Object end() {
+        var log = partition.log();
+        return log.isDefined() ? log.get().logEndOffsetMetadata() : null;
     }
 
     private boolean locked(Lock lock, BooleanSupplier condition, Runnable work) {
