@@ -62,11 +62,6 @@ final class SimWriter {
 
     int holds;
 
-    /** The alternative: a stuck commit counts as complete, and the failover writes its missing markers. */
-    boolean completing;
-    /** Who was listed in each round. A mark carries its round's number in place of the stable offset. */
-    final List<Set<Integer>> listed = new ArrayList<>(List.of(new HashSet<>()));
-
     private final List<MarkerGate<SimTransaction>> gates = new ArrayList<>();
     private final Map<SimLog, SimCoordinator> coordinators = new HashMap<>();
     private final Map<Integer, SimTransaction> active = new TreeMap<>();
@@ -140,7 +135,6 @@ final class SimWriter {
 
     CompletableFuture<PointDelta> take(TakePoint call) {
         SimLayout known = driversLayout;
-        listed.add(new HashSet<>());
         return Round.take(
                 new Round.Writer() {
                     @Override
@@ -302,13 +296,6 @@ final class SimWriter {
             known &= found != null;
             completed.addAll(found == null ? List.of() : found);
         }
-        if (completing) {
-            stuck.forEach(each -> {
-                listed.get(listed.size() - 1).add(each.producer);
-                completed.add(SimCoordinator.describe(each, transactionLog(each)));
-            });
-            return new Commits(marks, completed, List.of(), patience.toMillis());
-        }
         return new Commits(
                 marks,
                 known ? completed : null,
@@ -328,12 +315,7 @@ final class SimWriter {
             } else if (log.offline) {
                 continue;
             } else if (log.isSettled() || weakening == Weakening.LAGGING_HIGH_WATERMARK) {
-                Mark mark = log.markAt(log.highWatermark);
-                marks.put(
-                        log.id,
-                        completing && outputs.contains(log)
-                                ? new Mark(mark.offset(), mark.leaderEpoch(), listed.size() - 1)
-                                : mark);
+                marks.put(log.id, log.markAt(log.highWatermark));
             }
         }
         return new Marks(marks);
