@@ -114,6 +114,7 @@ class WholeTransactionsIT {
             producer.beginTransaction();
             producer.send(new ProducerRecord<>("fragile", 0, "stuck", "debit"));
             producer.send(new ProducerRecord<>("fragile", 1, "stuck", "credit"));
+            producer.send(new ProducerRecord<>("linked", "stuck", "fee"));
             producer.sendOffsetsToTransaction(
                     Map.of(new TopicPartition("linked", 0), new OffsetAndMetadata(2)), group());
             producer.flush();
@@ -127,6 +128,12 @@ class WholeTransactionsIT {
             assertThat(standbyOffset()).isEqualTo(1);
             Await.until(
                     LIMIT,
+                    () -> Replicas.thatServe(sandbox, WEST, "linked", READ_UNCOMMITTED, "stuck") == 3,
+                    () -> "The record did not reach every replica.");
+            assertThat(Replicas.thatServe(sandbox, WEST, "linked", READ_COMMITTED, "stuck"))
+                    .isZero();
+            Await.until(
+                    LIMIT,
                     () -> sandbox.twinlog(WEST, "status")
                             .path("problems")
                             .toString()
@@ -137,7 +144,9 @@ class WholeTransactionsIT {
 
             Await.until(
                     LIMIT,
-                    () -> fragile.toEnd().seen().contains("stuck") && standbyOffset() == 2,
+                    () -> fragile.toEnd().seen().contains("stuck")
+                            && Replicas.thatServe(sandbox, WEST, "linked", READ_COMMITTED, "stuck") == 3
+                            && standbyOffset() == 2,
                     () -> "The commit never followed.");
         }
     }
