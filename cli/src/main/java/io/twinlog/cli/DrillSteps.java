@@ -11,6 +11,7 @@ import io.twinlog.lab.drill.plan.Profiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,14 @@ final class DrillSteps {
                 description = "How long to run after the warm-up.")
         Duration length;
 
+        @Option(
+                names = "--at",
+                paramLabel = "INSTANT",
+                description =
+                        "When the warm-up ends, such as 2030-01-31T12:00:00Z, so that all shards keep the same time.")
+        @Nullable
+        Instant at;
+
         @Option(names = "--shard", paramLabel = "N", description = "This process's number, from 0.")
         int shard;
 
@@ -124,7 +133,13 @@ final class DrillSteps {
 
         @Override
         void perform() throws IOException, InterruptedException {
-            drill().load(pair.with(clients.list()), new Shard(shard, shards), choice.seed, length, this::narrate);
+            drill().load(
+                            pair.with(clients.list()),
+                            new Shard(shard, shards),
+                            choice.seed,
+                            Optional.ofNullable(at),
+                            length,
+                            this::narrate);
             output.result(Map.of("evidence", dir.toString()), () -> "The recording is in " + dir + ".");
         }
     }

@@ -20,6 +20,7 @@ import io.twinlog.lab.sandbox.Installation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,13 +42,24 @@ public final class ManualDrill {
     }
 
     /** Runs one shard of the load, with probes after the steady part, and then reads to the end. */
-    public void load(Bootstraps addresses, Shard shard, long seed, Duration length, Consumer<String> narrator)
+    public void load(
+            Bootstraps addresses,
+            Shard shard,
+            long seed,
+            Optional<Instant> measureFrom,
+            Duration length,
+            Consumer<String> narrator)
             throws IOException, InterruptedException {
         Drill.requireEmpty(workspace.shard(shard));
         try (Load load = new Load(layout, addresses, shard, seed, workspace.shard(shard))) {
             load.start();
-            TimeUnit.SECONDS.sleep(layout.profile().warmupS());
-            long startUs = Clock.nowUs();
+            long warmUs = Clock.nowUs() + layout.profile().warmupS() * Clock.SECOND_US;
+            long startUs = measureFrom.map(at -> at.toEpochMilli() * 1_000).orElse(warmUs);
+            if (startUs < Clock.nowUs()) {
+                throw new Refusal(
+                        "The clients were not running until after the time given with --at; choose a later one.");
+            }
+            Clock.sleepUntil(startUs);
             narrator.accept("The load is running.");
             TimeUnit.SECONDS.sleep(Math.min(layout.profile().steadyS(), length.toSeconds()));
             load.probe(true);

@@ -53,17 +53,12 @@ public record Report(
     public String text() {
         List<String> lines = new ArrayList<>();
         for (FlipFigures flip : flips) {
-            lines.add(
-                    "%-18s to %s: %5.2f s (command %.2f, last write %.2f, last read %.2f; last commit %.2f), %d acknowledged records lost"
-                            .formatted(
-                                    flip.step(),
-                                    flip.to(),
-                                    flip.flipS(),
-                                    flip.commandS(),
-                                    flip.lastWriteS(),
-                                    flip.lastReadS(),
-                                    flip.lastCommitS(),
-                                    flip.recordsLost()));
+            lines.add("%s to %s: %.2f s (the command took %.2f), %d acknowledged records lost"
+                    .formatted(flip.step(), flip.to(), flip.flipS(), flip.commandS(), flip.recordsLost()));
+            lines.add("    last write  " + flip.lastWrite());
+            lines.add("    last read   " + flip.lastRead());
+            lines.add("    last commit " + flip.lastCommit());
+            lines.add("    most metadata requests: %d, %s".formatted(flip.metadataRequests(), flip.busiestClient()));
         }
         figures.forEach((name, value) -> lines.add("%-32s %s".formatted(name, value)));
         clients.forEach((name, count) -> lines.add("%-32s %d".formatted(name, count)));

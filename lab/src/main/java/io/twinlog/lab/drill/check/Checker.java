@@ -64,7 +64,7 @@ public final class Checker {
             if (flip.step().equals(Step.SWITCHOVER.toString())) {
                 keepWorst(figures, "switchover_write_gap_s", flip.writeGapS());
             }
-            keepWorst(figures, "transactions_resume_s", flip.lastCommitS());
+            keepWorst(figures, "transactions_resume_s", flip.lastCommit().seconds());
             keepWorst(figures, "metadata_requests_per_client", flip.metadataRequests());
         }
         for (Rejoin rejoin : timeline.rejoins()) {

@@ -115,6 +115,13 @@ final class Excuses {
                 && disturbances.stream().noneMatch(span -> span.overlaps(fromUs, untilUs));
     }
 
+    /** Whether there was a standby all the while: after a failover there is none until it has rejoined. */
+    boolean mirrored(long fromUs, long untilUs) {
+        return timeline.flips().stream()
+                .noneMatch(flip ->
+                        flip.failover() && new Span(flip.startUs(), rejoinedUs(flip)).overlaps(fromUs, untilUs));
+    }
+
     long calmUs() {
         long calm = timeline.endUs() - timeline.startUs();
         for (Span span : disturbances) {

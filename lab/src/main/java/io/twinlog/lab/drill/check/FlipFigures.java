@@ -4,7 +4,7 @@ package io.twinlog.lab.drill.check;
  * One flip as clients felt it. Times are from the command.
  *
  * @param flipS until the last partition had acknowledged and the last group was reading
- * @param lastCommitS until the last transactional producer had committed on the new writer
+ * @param lastCommit the last transactional producer to commit on the new writer
  * @param writeGapS the longest time in which a partition acknowledged nothing
  * @param recordsLost acknowledged records that did not survive
  * @param metadataRequests the busiest client's, in the next minute or until the next flip
@@ -14,12 +14,19 @@ public record FlipFigures(
         String to,
         double commandS,
         double flipS,
-        double lastWriteS,
-        String slowestPartition,
-        double lastReadS,
-        String slowestGroup,
-        double lastCommitS,
+        Last lastWrite,
+        Last lastRead,
+        Last lastCommit,
         double writeGapS,
         long recordsLost,
         long metadataRequests,
-        String busiestClient) {}
+        String busiestClient) {
+
+    /** Who was the last to get across and when, beside the time by which half had. */
+    public record Last(String who, double seconds, double medianSeconds) {
+        @Override
+        public String toString() {
+            return "%.2f s (median %.2f), %s".formatted(seconds, medianSeconds, who);
+        }
+    }
+}

@@ -1,5 +1,6 @@
 package io.twinlog.lab.drill.check;
 
+import io.twinlog.lab.drill.check.FlipFigures.Last;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -26,6 +28,7 @@ final class FlipTimes implements Check {
 
     private static final class Tally {
         final Map<Integer, Long> firstWriteUs = new ConcurrentHashMap<>();
+        final Map<Integer, Client> firstWriter = new ConcurrentHashMap<>();
         final Map<Client, Long> firstReadUs = new ConcurrentHashMap<>();
         final LongAccumulator gapUs = new LongAccumulator(Math::max, 0);
         final LongAdder lost = new LongAdder();
@@ -71,6 +74,7 @@ final class FlipTimes implements Check {
                 tally.gapUs.accumulate(sent.doneUs() - Math.max(previousUs, flip.startUs() - PROBE_PERIOD_US));
                 if ((kept || sent.sentUs() > flip.endUs()) && Excuses.pastCut(flip, partition.number, sent.offset())) {
                     tally.firstWriteUs.put(partition.number, sent.doneUs());
+                    tally.firstWriter.put(partition.number, Client.ownerOf(sent.id()));
                 }
             }
             previousUs = sent.doneUs();
@@ -136,12 +140,12 @@ final class FlipTimes implements Check {
     }
 
     private FlipFigures figures(Flip flip, Tally tally) {
-        var write = tally.firstWriteUs.entrySet().stream().max(Map.Entry.comparingByValue());
-        var read = tally.firstReadUs.entrySet().stream().max(Map.Entry.comparingByValue());
-        double writeS =
-                Clock.seconds(write.map(e -> e.getValue() - flip.startUs()).orElse(0L));
-        double readS =
-                Clock.seconds(read.map(e -> e.getValue() - flip.startUs()).orElse(0L));
+        Layout layout = evidence.layout();
+        Last write = last(
+                flip,
+                tally.firstWriteUs,
+                partition -> layout.name(partition) + " from " + tally.firstWriter.get(partition));
+        Last read = last(flip, tally.firstReadUs, Client::withStyle);
         long untilUs = Math.min(flip.startUs() + MINUTE_US, evidence.excuses().nextFlipUs(flip));
         var busiest = evidence
                 .general(Refreshed.class)
@@ -154,18 +158,26 @@ final class FlipTimes implements Check {
                 flip.step().toString(),
                 flip.to().toString(),
                 Clock.seconds(flip.endUs() - flip.startUs()),
-                Math.max(writeS, readS),
-                writeS,
-                write.map(e -> evidence.layout().name(e.getKey()).toString()).orElse(""),
-                readS,
-                read.map(e -> e.getKey().toString()).orElse(""),
-                Clock.seconds(firstCommitsUs(flip).values().stream()
-                        .mapToLong(us -> us - flip.startUs())
-                        .max()
-                        .orElse(0)),
+                Math.max(write.seconds(), read.seconds()),
+                write,
+                read,
+                last(flip, firstCommitsUs(flip), Client::withStyle),
                 Clock.seconds(tally.gapUs.get()),
                 tally.lost.sum(),
                 busiest.map(Map.Entry::getValue).orElse(0L),
-                busiest.map(e -> e.getKey().toString()).orElse(""));
+                busiest.map(e -> e.getKey().withStyle()).orElse("nobody"));
+    }
+
+    private static <K> Last last(Flip flip, Map<K, Long> timesUs, Function<K, String> name) {
+        var inOrder =
+                timesUs.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
+        if (inOrder.isEmpty()) {
+            return new Last("nobody", 0, 0);
+        }
+        var last = inOrder.get(inOrder.size() - 1);
+        return new Last(
+                name.apply(last.getKey()),
+                Clock.seconds(last.getValue() - flip.startUs()),
+                Clock.seconds(inOrder.get(inOrder.size() / 2).getValue() - flip.startUs()));
     }
 }

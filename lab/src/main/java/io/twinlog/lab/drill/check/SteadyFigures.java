@@ -59,7 +59,7 @@ final class SteadyFigures implements Check {
         }
     }
 
-    private Stream<Read> calmStandbyReads(PartitionHistory partition, Role role) {
+    private Stream<Read> standbyReads(PartitionHistory partition, Role role) {
         return Arrays.stream(Site.values())
                 .flatMap(site -> partition.readsOf(role.at(site)).stream()
                         .filter(read -> evidence.excuses().writerAt(read.atUs()) != site));
@@ -68,7 +68,7 @@ final class SteadyFigures implements Check {
     /** From the writer's acknowledgement until a consumer of the standby has the record. */
     private void measureLag(PartitionHistory partition) {
         Histogram lagUs = new Histogram(DIGITS);
-        calmStandbyReads(partition, Role.WATCHER)
+        standbyReads(partition, Role.WATCHER)
                 .forEach(read -> partition
                         .sendOf(read)
                         .filter(Sent::acknowledged)
@@ -86,13 +86,13 @@ final class SteadyFigures implements Check {
                     .readsOf(Role.COMMITTED_WATCHER.at(site))
                     .forEach(read -> firstSeenUs.merge(read.id(), read.atUs(), Math::min));
         }
-        calmStandbyReads(partition, Role.COMMITTED_WATCHER)
+        standbyReads(partition, Role.COMMITTED_WATCHER)
                 .filter(read -> read.transaction() != 0)
                 .forEach(read -> record(pointAgeUs, firstSeenUs.getOrDefault(read.id(), read.atUs()), read.atUs()));
     }
 
     private void record(Histogram histogram, long fromUs, long untilUs) {
-        if (evidence.excuses().calm(fromUs, untilUs)) {
+        if (evidence.excuses().calm(fromUs, untilUs) && evidence.excuses().mirrored(fromUs, untilUs)) {
             histogram.recordValue(Math.max(0, untilUs - fromUs));
         }
     }

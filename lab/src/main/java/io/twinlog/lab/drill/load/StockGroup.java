@@ -12,10 +12,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A group of one stock, read-committed consumer. A third are on each group protocol. The rest assign
- * themselves their partitions, and every so often forget their place and resume from their commits.
- */
+/** A group of one stock, read-committed consumer. */
 final class StockGroup extends Worker {
     private static final long COMMIT_US = Clock.SECOND_US / 2;
     private static final long RESUME_US = 10 * Clock.SECOND_US;
@@ -29,8 +26,8 @@ final class StockGroup extends Worker {
     @Override
     void work() {
         Layout layout = stage.layout;
-        boolean resumes = client.index() % 3 == 2;
-        String protocol = client.index() % 3 == 1 ? "consumer" : "classic";
+        boolean resumes = client.groupStyle() == Client.GroupStyle.RESUMING;
+        String protocol = client.groupStyle() == Client.GroupStyle.CONSUMER_PROTOCOL ? "consumer" : "classic";
         try (var consumer = stage.consumer(
                 client,
                 Map.of(

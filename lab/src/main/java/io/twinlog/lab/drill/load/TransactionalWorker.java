@@ -26,13 +26,12 @@ abstract class TransactionalWorker extends Worker {
         super(stage, client);
     }
 
-    /** Every second producer speaks the older transaction protocol. */
     final KafkaProducer<byte[], byte[]> connect() {
         var producer = stage.producer(
                 client,
                 Map.of("transactional.id", stage.layout.kafkaName(client), "compression.type", Traffic.codec(client)));
         try {
-            if (client.index() % 2 == 1) {
+            if (client.usesFirstTransactionProtocol()) {
                 keepToFirstProtocol(producer);
             }
             retryTimeouts(producer::initTransactions);
@@ -85,6 +84,10 @@ abstract class TransactionalWorker extends Worker {
                 retryTimeouts(producer::abortTransaction);
             }
         } catch (KafkaException e) {
+            if (e instanceof TimeoutException && endingUs != 0) {
+                // The load has stopped, and the end of the transaction is still unanswered.
+                throw e;
+            }
             endingUs = endingUs == 0 ? Clock.nowUs() : endingUs;
             // If the error was fatal, this throws as well.
             retryTimeouts(producer::abortTransaction);

@@ -35,6 +35,14 @@ public record Client(Role role, int index) {
         }
     }
 
+    /** How a stock group gets its partitions. */
+    public enum GroupStyle {
+        CLASSIC_PROTOCOL,
+        CONSUMER_PROTOCOL,
+        /** It assigns them itself, and every so often forgets its place and resumes from its commits. */
+        RESUMING
+    }
+
     public static Client decode(int code) {
         return new Client(ROLES[code >>> INDEX_BITS], code & ((1 << INDEX_BITS) - 1));
     }
@@ -63,6 +71,25 @@ public record Client(Role role, int index) {
             case DIRECT_PRODUCER, WATCHER, COMMITTED_WATCHER, SCANNER, COMMITTED_SCANNER, QUARANTINE ->
                 Optional.of(Site.values()[index]);
             default -> Optional.empty();
+        };
+    }
+
+    public boolean usesFirstTransactionProtocol() {
+        return index % 2 == 1;
+    }
+
+    public GroupStyle groupStyle() {
+        return GroupStyle.values()[index % GroupStyle.values().length];
+    }
+
+    /** The name, with whatever sets this client apart from others in its role. */
+    public String withStyle() {
+        return switch (role) {
+            case GROUP ->
+                this + " (" + groupStyle().name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")";
+            case TRANSACTOR, PIPELINE ->
+                this + " (transaction protocol " + (usesFirstTransactionProtocol() ? 1 : 2) + ")";
+            default -> toString();
         };
     }
 

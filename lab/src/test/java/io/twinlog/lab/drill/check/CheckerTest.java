@@ -46,6 +46,16 @@ class CheckerTest {
     }
 
     @Test
+    void leavesTheStandbysAbsenceOutOfTheLag() throws IOException {
+        story.events.add(read(Role.WATCHER.at(Site.WEST), story.stored(PLAIN, 1), 20.11));
+        Sent whileAway = story.send(PLAIN, PRODUCER, 0, 5, 52);
+        story.store(whileAway);
+        story.events.add(new Read(PLAIN, Role.WATCHER.at(Site.EAST), 5, 100, whileAway.id(), 0, 0, us(58)));
+
+        assertThat(story.check().figures()).containsEntry("lag_ms", 100L);
+    }
+
+    @Test
     void p1CatchesARecordLostBelowTheCut() throws IOException {
         story.forgetReads(PLAIN, 1, reader -> true);
         assertBroken(
