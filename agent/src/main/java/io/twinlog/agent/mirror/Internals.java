@@ -21,6 +21,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 /** The members of Kafka that mirroring needs and that are private, or whose types differ between releases. */
 final class Internals {
     private static final Field LOCK = open(() -> Partition.class.getDeclaredField("leaderIsrUpdateLock"));
+    private static final Field LOG_LOCK = open(() -> UnifiedLog.class.getDeclaredField("lock"));
     private static final Field FOLLOWERS = open(() -> Partition.class.getDeclaredField("remoteReplicasMap"));
     private static final Method RAISE =
             open(() -> Partition.class.getDeclaredMethod("maybeIncrementLeaderHW", UnifiedLog.class, long.class));
@@ -41,6 +42,10 @@ final class Internals {
 
     static ReadWriteLock lock(Partition partition) {
         return (ReadWriteLock) run(() -> LOCK.get(partition));
+    }
+
+    static Object lock(UnifiedLog log) {
+        return run(() -> LOG_LOCK.get(log));
     }
 
     @SuppressWarnings("unchecked")

@@ -11,13 +11,16 @@ import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +106,21 @@ final class Logs {
         return registration != null
                 && !registration.fenced()
                 && registration.epoch() == broker.server().lifecycleManager().brokerEpoch();
+    }
+
+    /** This broker's replicas, led or not, of the topics for which it is the standby. */
+    static Set<UnifiedLog> standbyReplicas(Broker broker) {
+        LinkView view = broker.view();
+        Set<UnifiedLog> logs = new HashSet<>();
+        for (Link link : view.links()) {
+            for (TopicImage topic : link.phase().writerSide() ? List.<TopicImage>of() : view.topics(link)) {
+                topic.partitions()
+                        .keySet()
+                        .forEach(index -> partition(broker, new TopicPartition(topic.name(), index))
+                                .ifPresent(local -> local.log().foreach(logs::add)));
+            }
+        }
+        return logs;
     }
 
     static Optional<Partition> partition(Broker broker, TopicPartition name) {

@@ -36,6 +36,7 @@ public final class Mirror implements Component, Openings {
     final Cleaning cleaning;
     final Elections elections;
     final EpochCheckpoints checkpoints = new EpochCheckpoints();
+    final ProducerSnapshots snapshots = new ProducerSnapshots();
 
     private final Absences absences;
     private final Map<String, LinkMirror> mirrors = new ConcurrentHashMap<>();
@@ -75,6 +76,11 @@ public final class Mirror implements Component, Openings {
         MirrorHooks.mirror = this;
         broker.threads().repeat("epoch-files", Duration.ofSeconds(5), checkpoints::writeOld);
         broker.threads().repeat("missed-cuts", Duration.ofMillis(100), elections::finishCuts);
+        broker.threads()
+                .repeat(
+                        "producer-snapshots",
+                        ProducerSnapshots.EVERY,
+                        () -> snapshots.renew(Logs.standbyReplicas(broker)));
         broker.threads().repeat("absences", Duration.ofSeconds(5), absences::tidy);
         broker.threads()
                 .repeat(

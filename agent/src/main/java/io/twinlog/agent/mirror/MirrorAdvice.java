@@ -68,7 +68,7 @@ final class MirrorAdvice {
     static final class TruncateLog {
         @Advice.OnMethodEnter
         static Optional<Integer> enter(@Advice.This UnifiedLog log) {
-            return log.latestEpoch();
+            return MirrorHooks.beforeTruncation(log);
         }
 
         @Advice.OnMethodExit

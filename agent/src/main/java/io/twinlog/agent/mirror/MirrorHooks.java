@@ -77,6 +77,15 @@ public final class MirrorHooks {
                 && Truncations.truncateUnflushed(partition, offset);
     }
 
+    /** Returns the log's latest epoch. */
+    public static Optional<Integer> beforeTruncation(UnifiedLog log) {
+        Mirror running = mirror;
+        if (running != null) {
+            running.snapshots.beforeTruncation(log);
+        }
+        return log.latestEpoch();
+    }
+
     public static void afterTruncation(UnifiedLog log, Optional<Integer> lastEpoch, boolean droppedRecords) {
         if (linkOf(log.topicPartition()) != null) {
             Truncations.after(log, lastEpoch, droppedRecords);

@@ -1,0 +1,104 @@
+package io.twinlog.agent.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.ProducerStateManager;
+import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProducerSnapshotsTest {
+    private static final int MEGABYTE = 1 << 20;
+
+    private final ProducerSnapshots snapshots = new ProducerSnapshots();
+    private final KafkaScheduler scheduler = new KafkaScheduler(1);
+    private UnifiedLog log;
+
+    @BeforeEach
+    void takeSnapshotsAt10And20And30(@TempDir Path folder) throws IOException {
+        scheduler.startup();
+        log = UnifiedLog.create(
+                folder.resolve("topic-0").toFile(),
+                new LogConfig(Map.of()),
+                0,
+                0,
+                scheduler,
+                new BrokerTopicStats(),
+                Time.SYSTEM,
+                60_000,
+                new ProducerStateManagerConfig(86_400_000, false),
+                600_000,
+                new LogDirFailureChannel(1),
+                true,
+                Optional.of(Uuid.randomUuid()));
+        for (int sequence = 0; sequence < 32; sequence++) {
+            if (sequence % 10 == 0) {
+                snapshots.renew(Set.of(log));
+            }
+            log.appendAsLeader(batch(sequence), 0);
+        }
+    }
+
+    @AfterEach
+    void close() throws InterruptedException {
+        scheduler.shutdown();
+        log.close();
+    }
+
+    @Test
+    void aBusyCopyKeepsItsLastTwo() throws IOException {
+        snapshots.renew(Set.of(log));
+
+        assertThat(offsets()).containsExactly(20L, 30L);
+    }
+
+    @Test
+    void aRetryFromJustBeforeTheNewerOneIsStillADuplicateAfterACut() throws IOException {
+        snapshots.beforeTruncation(log);
+        log.truncateTo(31);
+
+        assertThat(offsets()).contains(20L);
+        assertThat(log.appendAsLeader(batch(27), 1).firstOffset()).isEqualTo(27);
+    }
+
+    @Test
+    void aPromotedLogKeepsNone() throws IOException {
+        snapshots.renew(Set.of());
+
+        assertThat(offsets()).isEmpty();
+    }
+
+    private List<Long> offsets() throws IOException {
+        return ProducerStateManager.listSnapshotFiles(log.dir()).stream()
+                .map(file -> file.offset)
+                .sorted()
+                .toList();
+    }
+
+    private static MemoryRecords batch(int sequence) {
+        return MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                7,
+                (short) 0,
+                sequence,
+                new SimpleRecord(System.currentTimeMillis(), new byte[MEGABYTE - 200]));
+    }
+}
