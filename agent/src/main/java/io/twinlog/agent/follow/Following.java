@@ -42,6 +42,7 @@ public final class Following implements Component {
             broker.requests().before(api, this::intercept);
         }
         broker.requests().after(ApiKeys.METADATA, this::listPeer);
+        new LateAnswers(broker, listeners).register();
         LocalLayouts layouts = new LocalLayouts(broker, listeners);
         Stranding stranding = new Stranding(broker, listeners);
         broker.calls().serve(DescribeForClients.class, Access.NODE, (call, caller) -> {
@@ -157,7 +158,7 @@ public final class Following implements Component {
             return response;
         }
         Watch watch = watch(link);
-        boolean away = watch.route(link) == Route.AWAY;
+        boolean away = !link.phase().writerSide() || watch.route(link) == Route.AWAY;
         if (away) {
             BrokerLists.keepOnly(broker.brokerId(), metadata);
         }

@@ -42,17 +42,23 @@ final class LocalLayouts {
     }
 
     DescribeForClients.Answer describe(DescribeForClients call) {
-        Link link = broker.view().link(call.link());
-        if (link == null || !link.spec().id().equals(call.linkId())) {
-            throw new NoAnswer("cluster " + broker.clusterId() + " does not have link " + call.link());
-        }
+        Built now = current(link(call));
+        // Read after the layout, so that the epochs of a cluster that has since stepped down are never passed on.
+        Link link = link(call);
         boolean writes =
                 link.phase().takesWrites() && broker.service(Leases.class).holds(link);
-        Built now = current(link);
         return new DescribeForClients.Answer(
                 writes ? link.generation() : -1,
                 now.digest(),
                 now.digest().equals(call.knownDigest()) ? null : now.layout());
+    }
+
+    private Link link(DescribeForClients call) {
+        Link link = broker.view().link(call.link());
+        if (link == null || !link.spec().id().equals(call.linkId())) {
+            throw new NoAnswer("cluster " + broker.clusterId() + " does not have link " + call.link());
+        }
+        return link;
     }
 
     private synchronized Built current(Link link) {

@@ -10,15 +10,21 @@ import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.resource.ResourceType;
@@ -38,6 +44,7 @@ import scala.runtime.BoxedUnit;
  */
 final class ReturningProducers {
     private static final int MAX_REMEMBERED = 100_000;
+    private static final int WAKE_AFTER_MS = 200;
     private static final int DEFAULT_TIMEOUT_MS = 60_000;
     /** From this version of EndTxn on, the answer carries the producer's next ID and epoch. */
     private static final short END_GIVES_IDENTITY = 5;
@@ -46,6 +53,8 @@ final class ReturningProducers {
     private final Handover handover;
     /** For a producer whose new ID was lost on its way. Kafka's memory of the same lasts no longer. */
     private final Recent<Identity, Long> renewed = new Recent<>(MAX_REMEMBERED);
+
+    private final Recent<Identity, Boolean> aborted = new Recent<>(MAX_REMEMBERED);
 
     private record Identity(String name, long producerId, short epoch) {
         static Identity of(TransactionRequest asked) {
@@ -151,6 +160,9 @@ final class ReturningProducers {
         if (request.body().data() instanceof InitProducerIdRequestData init) {
             return renew(request, asked, entry, init.transactionTimeoutMs());
         }
+        if (request.body() instanceof AddPartitionsToTxnRequest add && SequenceGaps.isJava(request.context())) {
+            return addNothing(request, add, asked);
+        }
         if (!(request.body().data() instanceof EndTxnRequestData end)) {
             return fail(request, Errors.UNKNOWN_PRODUCER_ID);
         }
@@ -158,6 +170,7 @@ final class ReturningProducers {
         if (end.committed()) {
             return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : Errors.UNKNOWN_PRODUCER_ID);
         }
+        aborted.put(Identity.of(asked), true);
         int longest = broker.server().config().getInt(TransactionStateManagerConfig.TRANSACTIONS_MAX_TIMEOUT_MS_CONFIG);
         return givesIdentity
                 ? renew(
@@ -166,6 +179,29 @@ final class ReturningProducers {
                         entry,
                         Math.min(longest, entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs()))
                 : give(request, -1, (short) -1);
+    }
+
+    /**
+     * For each request queued behind a refused AddPartitionsToTxn, the Java client sleeps until something happens on a
+     * socket, or for a request timeout. So the queue that built up during the flip is let through, to fail at its writes.
+     * The refusal that makes the client take a new ID comes after its abort, and closing the connection then wakes it.
+     */
+    private boolean addNothing(Request request, AddPartitionsToTxnRequest add, TransactionRequest asked) {
+        if (aborted.get(Identity.of(asked)) == null) {
+            var results = add.normalizeRequest()
+                    .errorResponseForTransaction(asked.id(), Errors.NONE)
+                    .topicResults();
+            broker.requests()
+                    .respond(
+                            request,
+                            new AddPartitionsToTxnResponse(
+                                    new AddPartitionsToTxnResponseData().setResultsByTopicV3AndBelow(results)));
+            return true;
+        }
+        CompletableFuture.delayedExecutor(
+                        WAKE_AFTER_MS, TimeUnit.MILLISECONDS, broker.threads().workers())
+                .execute(() -> broker.requests().apis().requestChannel().closeConnection(request, Map.of()));
+        return fail(request, Errors.UNKNOWN_PRODUCER_ID);
     }
 
     /** Names the entry as it was judged, so that a new instance that comes between wins. */

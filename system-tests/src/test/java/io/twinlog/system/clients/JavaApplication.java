@@ -76,10 +76,10 @@ public final class JavaApplication {
         for (long number = 0; ; number++) {
             try {
                 producer.beginTransaction();
-                // Half is acknowledged before the rest is sent, so that a flip can fall between.
+                // Every other time, half is acknowledged before the rest is sent, so that a flip can fall between.
                 for (int partition = 0; partition < PARTITIONS; partition++) {
                     producer.send(new ProducerRecord<>(name + "-transfers", partition, null, Long.toString(number)));
-                    if (partition == PARTITIONS / 2) {
+                    if (partition == PARTITIONS / 2 && number % 2 == 0) {
                         producer.flush();
                         Thread.sleep(PAUSE_MS);
                     }

@@ -39,6 +39,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.resource.PatternType;
@@ -192,8 +193,11 @@ class ProducersIT {
         send(open, TRANSFERS, "open, first half");
 
         sandbox.awaitPromotable(WEST);
-        sandbox.twinlog(WEST, "switchover");
+        FetchResponseData.PartitionData parked =
+                east.fetchAcross(PROBES, sandbox.east(), () -> sandbox.twinlog(WEST, "switchover"));
 
+        // A standby's epochs are above the writer's: a client that heard one would never move.
+        assertThat(parked.currentLeader().leaderEpoch()).isEqualTo(-1);
         commit(idle, "idle after");
         assertAbortsAndGoesOn(open, "open after");
         assertThat(transfers(WEST, "open after"))

@@ -10,19 +10,23 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -30,6 +34,8 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -122,6 +128,38 @@ final class Wire implements AutoCloseable {
                 .partitions()
                 .size();
         return leader(topic, Utils.abs(transactionalId.hashCode()) % count);
+    }
+
+    /** Leaves a Fetch waiting at the end of partition 0, on a following listener, while something else happens. */
+    FetchResponseData.PartitionData fetchAcross(String topic, io.twinlog.lab.sandbox.Cluster cluster, Runnable event) {
+        int leader = leader(topic, 0).id();
+        String address = cluster.brokers().stream()
+                .filter(broker -> broker.id() == leader)
+                .findFirst()
+                .orElseThrow()
+                .address(io.twinlog.lab.sandbox.Node.CLIENTS);
+        var known = metadata(address, topic).data().topics().find(topic);
+        var wanted = new FetchRequest.PartitionData(
+                known.topicId(),
+                0,
+                -1,
+                Integer.MAX_VALUE,
+                Optional.of(known.partitions().get(0).leaderEpoch()));
+        try (KafkaConnection connection = KafkaConnection.open(Endpoint.parse(address), Dialer.of(Map::of), TIMEOUT)) {
+            FetchRequest.Builder fetch = FetchRequest.Builder.forConsumer(
+                    ApiKeys.FETCH.latestVersion(),
+                    (int) TIMEOUT.toMillis(),
+                    1 << 20,
+                    Map.of(new TopicPartition(topic, 0), wanted));
+            connection.send(connection.build(fetch, TIMEOUT), TIMEOUT);
+            event.run();
+            return ((FetchResponse) connection.receive(TIMEOUT.multipliedBy(2)))
+                    .data()
+                    .responses()
+                    .get(0)
+                    .partitions()
+                    .get(0);
+        }
     }
 
     static MetadataResponse metadata(String address, String topic) {

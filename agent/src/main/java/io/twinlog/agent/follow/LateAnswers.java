@@ -1,0 +1,78 @@
+package io.twinlog.agent.follow;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.fence.Listeners;
+import io.twinlog.core.link.Link;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.network.Request;
+
+/**
+ * Takes leader epochs out of answers to requests that came in before this cluster became the standby. A standby's epochs
+ * are above the new writer's, and a client that has heard one discards the new writer's metadata as stale, for good.
+ */
+final class LateAnswers {
+    private static final int NONE = -1;
+
+    private final Broker broker;
+    private final Listeners listeners;
+
+    LateAnswers(Broker broker, Listeners listeners) {
+        this.broker = broker;
+        this.listeners = listeners;
+    }
+
+    void register() {
+        on(ApiKeys.FETCH, FetchResponseData.class, data -> {
+            data.nodeEndpoints().clear();
+            data.responses().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .forEach(partition -> partition
+                            .setPreferredReadReplica(NONE)
+                            .currentLeader()
+                            .setLeaderId(NONE)
+                            .setLeaderEpoch(NONE));
+        });
+        on(ApiKeys.PRODUCE, ProduceResponseData.class, data -> {
+            data.nodeEndpoints().clear();
+            data.responses().stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .forEach(partition ->
+                            partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
+        });
+        on(ApiKeys.METADATA, MetadataResponseData.class, data -> {
+            if (broker.clusterId().equals(data.clusterId())) {
+                data.topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .forEach(partition -> partition.setLeaderEpoch(NONE));
+            }
+        });
+        for (ApiKeys api : List.of(ApiKeys.LIST_OFFSETS, ApiKeys.SHARE_FETCH, ApiKeys.SHARE_ACKNOWLEDGE)) {
+            broker.requests()
+                    .after(
+                            api,
+                            (request, response) -> isLate(request)
+                                    ? request.body().getErrorResponse(0, Errors.NOT_LEADER_OR_FOLLOWER.exception())
+                                    : response);
+        }
+    }
+
+    private <T> void on(ApiKeys api, Class<T> type, Consumer<T> edit) {
+        broker.requests().after(api, (request, response) -> {
+            if (isLate(request)) {
+                edit.accept(type.cast(response.data()));
+            }
+            return response;
+        });
+    }
+
+    private boolean isLate(Request request) {
+        Link link = listeners.followed(request);
+        return link != null && !link.phase().writerSide();
+    }
+}
