@@ -60,10 +60,13 @@ final class CoordinatorCalls {
         broker.calls().serve(Steps.DrainTransactions.class, Access.NODE, (call, caller) -> drain(call));
     }
 
-    private Commits survey(SurveyCommits call) throws InterruptedException, ExecutionException {
+    private Commits survey(SurveyCommits call) throws InterruptedException {
         Link link = broker.awaitLink(call.link());
         requireLoaded(call.logs(), Duration.ZERO);
-        return commits(link, call.logs(), awaitLanding(link, false, Patience.LEAST));
+        MarkerGate.Landing<Markers.Decided> landing =
+                markers.gate().landing(link.spec().id(), false, markers.gate().patience());
+        return commits(
+                link, call.logs(), landing.stillInFlight(), !landing.expected().isDone());
     }
 
     private Commits hold(HoldCommits call) throws InterruptedException, ExecutionException {
@@ -78,7 +81,7 @@ final class CoordinatorCalls {
         if (call.last() && !stuck.isEmpty()) {
             throw stuck(link);
         }
-        return commits(link, call.logs(), stuck);
+        return commits(link, call.logs(), stuck, false);
     }
 
     private Released release(ReleaseCommits call) {
@@ -146,7 +149,7 @@ final class CoordinatorCalls {
                 .orElseGet(() -> new NoAnswer("commits are slow on broker " + broker.brokerId()));
     }
 
-    private Commits commits(Link link, List<Led> logs, List<Markers.Decided> stuck) {
+    private Commits commits(Link link, List<Led> logs, List<Markers.Decided> stuck, boolean busy) {
         ImageLayout layout = new ImageLayout(broker.view(), link);
         Map<PartitionId, Mark> marks = new HashMap<>();
         List<Commit> completed = new ArrayList<>();
@@ -170,7 +173,8 @@ final class CoordinatorCalls {
                 new Marks(marks),
                 known ? completed : null,
                 stuck.stream().map(this::describe).toList(),
-                markers.gate().patience().toMillis());
+                markers.gate().patience().toMillis(),
+                busy);
     }
 
     private Commit describe(Markers.Decided decided) {

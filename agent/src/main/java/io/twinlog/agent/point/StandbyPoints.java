@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -108,11 +107,8 @@ final class StandbyPoints {
     }
 
     private static String obstacle(PointFollower follower) {
-        PointFollower.Progress progress = follower.progress();
-        if (!progress.waitingFor().isEmpty()) {
-            return "it waits for " + follower.describe(progress.waitingFor());
-        }
-        return Objects.requireNonNullElse(progress.lastError(), "the standby is catching up");
+        List<String> obstacles = follower.progress().obstacles();
+        return obstacles.isEmpty() ? "the writer is slow to give one" : String.join("; ", obstacles);
     }
 
     private void report(Link link, Health.Report report) {
@@ -148,9 +144,7 @@ final class StandbyPoints {
                     .put("held_back_partitions", (long) progress.heldBack().size());
             report.figures().put("commit_hold_ms", progress.heldMs());
         }
-        boolean stalled = restAge == null
-                ? progress.lastError() != null || !progress.waitingFor().isEmpty()
-                : restAge.toMillis() > STALE_MS;
+        boolean stalled = restAge == null ? !progress.obstacles().isEmpty() : restAge.toMillis() > STALE_MS;
         if (stalled || (age != null && age.toMillis() > STALE_MS)) {
             // With an error the writer may be dead, and then loses no more. Status judges a sync that keeps failing.
             boolean blocking = age != null && age.toMillis() > 2 * STALE_MS && progress.lastError() == null;

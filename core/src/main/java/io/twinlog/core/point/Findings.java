@@ -30,6 +30,7 @@ final class Findings {
     private List<Commit> stuck = List.of();
     private long patienceMs = Patience.LEAST.toMillis();
     private boolean whole;
+    private boolean busy;
 
     Findings(boolean whole) {
         this.whole = whole;
@@ -47,6 +48,7 @@ final class Findings {
             List<Commit> found = commits.completed();
             patienceMs = Math.max(patienceMs, commits.patienceMs());
             whole |= found == null;
+            busy |= commits.busy();
             completed.addAll(found == null ? List.of() : found);
         }
     }
@@ -67,6 +69,11 @@ final class Findings {
     boolean addInputs(List<Inputs> answers) {
         answers.stream().map(Inputs::inputs).filter(Objects::nonNull).forEach(inputs::addAll);
         return answers.stream().allMatch(answer -> answer.inputs() != null);
+    }
+
+    /** Whether a hold would gain nothing. */
+    boolean isQuiet(Layout layout) {
+        return !whole && !busy && written(layout).isEmpty();
     }
 
     boolean hasStuck() {

@@ -89,10 +89,6 @@ final class PendingBundle {
         return missing.isEmpty() && missingInputs.isEmpty();
     }
 
-    Stream<PartitionId> awaited() {
-        return Stream.of(unmarked, missing, missingInputs.keySet()).flatMap(Set::stream);
-    }
-
     void forget(Set<PartitionId> gone) {
         Stream.of(members, marks.keySet(), unmarked, missing, missingInputs.keySet())
                 .forEach(set -> set.removeAll(gone));

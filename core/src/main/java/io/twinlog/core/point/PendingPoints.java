@@ -103,17 +103,22 @@ final class PendingPoints {
         }
     }
 
-    /** What to look out for: of each partition, the oldest mark and input that are missing, and the newest mark. */
+    /**
+     * What to look out for: of each partition the oldest input that is missing, and its first, second, fourth and so on
+     * and newest missing mark. The oldest mark may never come, and under load the newest is always out of reach.
+     */
     Set<Target> targets() {
         Set<Target> targets = new LinkedHashSet<>();
         Map<PartitionId, Target> newest = new HashMap<>();
+        Map<PartitionId, Integer> counts = new HashMap<>();
         Set<PartitionId> read = new HashSet<>();
         for (PendingBundle bundle : all()) {
             for (PartitionId partition : bundle.missing) {
                 Target target = new Target(
                         partition,
                         Objects.requireNonNull(bundle.marks.get(partition)).position());
-                if (newest.put(partition, target) == null) {
+                newest.put(partition, target);
+                if (Integer.bitCount(counts.merge(partition, 1, Integer::sum)) == 1) {
                     targets.add(target);
                 }
             }
@@ -204,13 +209,21 @@ final class PendingPoints {
                 .collect(Collectors.toSet());
     }
 
-    /** What has been waited for, unless the writer gave it only just now. */
-    Set<PartitionId> awaited(boolean overdueOnly) {
+    /** What the standby has yet to replicate, unless the writer gave it only just now. */
+    Set<PartitionId> missing(boolean overdueOnly) {
         Stream<PendingBundle> lateLogs = points.stream()
                 .filter(point -> !overdueOnly || isOverdue(point))
                 .flatMap(point -> point.logs.stream());
         return Stream.concat(lateLogs, all().stream().filter(bundle -> !overdueOnly || isOverdue(bundle)))
-                .flatMap(PendingBundle::awaited)
+                .flatMap(bundle -> Stream.concat(bundle.missing.stream(), bundle.missingInputs.keySet().stream()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Where commits have been stuck on the writer for a while, or its leaders have given no mark. */
+    Set<PartitionId> unmarked() {
+        return all().stream()
+                .filter(this::isOverdue)
+                .flatMap(bundle -> bundle.unmarked.stream())
                 .collect(Collectors.toSet());
     }
 

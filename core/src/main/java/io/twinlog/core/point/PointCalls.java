@@ -38,11 +38,11 @@ public interface PointCalls {
             int leaderEpoch,
             @Nullable Mark since) {}
 
-    /** To a coordinator: waits for the commits now in flight, holding none, and says what has completed. */
+    /** To a coordinator: says at once what has completed, and counts all that is in flight as stuck. */
     record SurveyCommits(LinkVersion link, List<Led> logs) implements Call<Commits> {}
 
     /**
-     * To a coordinator: as a survey, but holds new commit markers first.
+     * To a coordinator: as a survey, but first holds new commit markers and waits for those in flight.
      *
      * @param last whether this is a switchover's final point, which holds markers until the link changes
      */
@@ -54,8 +54,9 @@ public interface PointCalls {
      * @param completed null if they cannot be told
      * @param stuck those that have been in flight for too long to wait for
      * @param patienceMs how long a hold should wait here, going by recent commits
+     * @param busy whether a commit is in flight that a hold would wait for
      */
-    record Commits(Marks marks, @Nullable List<Commit> completed, List<Commit> stuck, long patienceMs) {}
+    record Commits(Marks marks, @Nullable List<Commit> completed, List<Commit> stuck, long patienceMs, boolean busy) {}
 
     /**
      * @param log the partition of the transaction log that it is in

@@ -11,11 +11,14 @@ import io.twinlog.core.point.PointCalls.TakePoint;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The standby's driver's part in one generation of one link: asks for points, and keeps them. Runs on the loop. */
@@ -42,14 +45,14 @@ public final class PointFollower {
     /**
      * @param age of the oldest commit that a failover would not keep, at most; null if that is not known
      * @param restAge the same, leaving out the partitions that are held back
-     * @param waitingFor the partitions that have held up commits for a while
+     * @param obstacles what has held up commits for a while, in words
      * @param heldBack the partitions of those commits
      */
     public record Progress(
             @Nullable Duration age,
             @Nullable Duration restAge,
             long heldMs,
-            Set<PartitionId> waitingFor,
+            List<String> obstacles,
             Set<PartitionId> heldBack,
             @Nullable String lastError) {}
 
@@ -107,7 +110,7 @@ public final class PointFollower {
         standby.loop().schedule(ADOPTION_LIMIT, () -> {
             finalKeeper.close();
             adopted.completeExceptionally(new NoAnswer("the standby has yet to replicate "
-                    + describe(finalKeeper.pending().awaited(false))));
+                    + describe(finalKeeper.pending().missing(false))));
         });
         return adopted;
     }
@@ -119,9 +122,21 @@ public final class PointFollower {
                 stored == null ? null : Duration.ofNanos(now - stored.allNanos()),
                 stored == null ? null : Duration.ofNanos(now - stored.restNanos()),
                 heldMs,
-                keeper.pending().awaited(true),
+                obstacles(),
                 keeper.pending().heldBack(),
                 lastError == null ? keeper.lastError() : lastError);
+    }
+
+    private List<String> obstacles() {
+        Set<PartitionId> missing = keeper.pending().missing(true);
+        Set<PartitionId> unmarked = keeper.pending().unmarked();
+        return Stream.of(
+                        missing.isEmpty() ? null : "the standby has yet to replicate " + describe(missing),
+                        unmarked.isEmpty() ? null : "commits to " + describe(unmarked) + " are stuck on the writer",
+                        lastError,
+                        keeper.lastError())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Names a few of the partitions. */
@@ -189,7 +204,8 @@ public final class PointFollower {
     }
 
     private Set<PartitionId> stale() {
-        Set<PartitionId> stale = new HashSet<>(keeper.pending().awaited(true));
+        Set<PartitionId> stale = new HashSet<>(keeper.pending().missing(true));
+        stale.addAll(keeper.pending().unmarked());
         if (firstPoint.isDone()) {
             stale.addAll(unmarked());
         }

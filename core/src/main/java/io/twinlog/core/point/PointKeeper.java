@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Watches the standby replicate up to the points that it is given, and stores what becomes usable. */
 final class PointKeeper {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
+    private static final Duration STORE_LIMIT = Duration.ofSeconds(10);
     private static final Duration FIRST_RETRY = Duration.ofMillis(5);
     private static final Duration LAST_RETRY = Duration.ofMillis(160);
 
@@ -191,7 +192,7 @@ final class PointKeeper {
         saving = true;
         dirty = false;
         standby.network()
-                .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, changes), CALL_LIMIT)
+                .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, changes), STORE_LIMIT)
                 .whenCompleteAsync(
                         (committed, failure) -> {
                             lastError =

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -90,24 +92,42 @@ public final class Round {
         Round round = new Round(writer, link, id, ask.since(), false);
         return round.noteOptional(ask.sweep() ? round.layout.all() : ask.also())
                 .thenCompose(noted -> round.survey())
-                .thenCompose(surveyed ->
-                        round.isQuiet() ? done() : round.reachLeaders().thenCompose(up -> round.hold()))
-                .thenCompose(held -> round.listInputs())
-                .thenCompose(known -> known
-                        ? round.finish(ask.also())
-                        : take(
-                                writer,
-                                link,
-                                id,
-                                new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
+                .thenCompose(surveyed -> round.complete(ask));
     }
 
     /** A whole point at the end of every log. Markers then wait until the link changes. */
     public static CompletableFuture<Marks> takeFinal(Writer writer, LinkVersion link, UUID id) {
         Round round = new Round(writer, link, id, null, true);
-        return round.hold()
-                .thenCompose(noted -> writer.confirmedLayout())
+        return round.whileHolding(writer::confirmedLayout)
                 .thenApply(now -> round.confirm(now, Set.of()).required());
+    }
+
+    private CompletableFuture<PointDelta> complete(TakePoint ask) {
+        boolean quiet = found.isQuiet(layout);
+        boolean unchanged = !found.hasStuck()
+                && found.optional.isEmpty()
+                && since.entrySet().containsAll(found.required.entrySet());
+        if (quiet && unchanged && ask.also().isEmpty()) {
+            // No point moves, so an idle link costs the controller nothing.
+            return CompletableFuture.completedFuture(PointDelta.IDLE);
+        }
+        CompletableFuture<Optional<Layout>> checked =
+                quiet ? check() : reachLeaders().thenCompose(up -> whileHolding(this::check));
+        return checked.thenCompose(now -> now.isPresent()
+                ? CompletableFuture.completedFuture(confirm(now.get(), ask.also()))
+                : take(
+                        writer,
+                        link,
+                        id,
+                        new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
+    }
+
+    /** The confirmed layout; empty if the inputs cannot be told, and the point has to be whole. */
+    private CompletableFuture<Optional<Layout>> check() {
+        return listInputs()
+                .thenCombine(
+                        writer.confirmedLayout(),
+                        (known, now) -> Optional.of(now).filter(any -> known));
     }
 
     private CompletableFuture<Void> noteOptional(Collection<PartitionId> partitions) {
@@ -122,10 +142,6 @@ public final class Round {
     private CompletableFuture<Void> survey() {
         return ask(coordinators(since), logs -> new SurveyCommits(link, logs), CALL_LIMIT)
                 .thenAccept(found::addCommits);
-    }
-
-    private boolean isQuiet() {
-        return !found.isWhole() && found.written(layout).isEmpty();
     }
 
     /** A leader that has died would otherwise cost every round a long hold, until the controller noticed. */
@@ -153,20 +169,21 @@ public final class Round {
         return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new));
     }
 
-    private CompletableFuture<Void> hold() {
+    /** Marks under a hold. What comes next needs only the marks, so it runs beside the release. */
+    private <T> CompletableFuture<T> whileHolding(Supplier<CompletableFuture<T>> next) {
         long start = writer.nanos();
         CompletableFuture<Void> noted = holdAndNote();
-        return noted.handle((value, failure) -> value)
-                .thenCompose(ended -> {
-                    heldNanos = writer.nanos() - start;
-                    return ask(coordinators(since), logs -> new ReleaseCommits(id), CALL_LIMIT);
-                })
-                .thenCombine(noted, (releases, value) -> releases)
-                .thenAccept(releases -> {
-                    if (!releases.stream().allMatch(Released::unbroken)) {
-                        throw new NoAnswer("a round took longer than commits may be held");
-                    }
-                });
+        return noted.handle((value, failure) -> value).thenCompose(ended -> {
+            heldNanos = writer.nanos() - start;
+            CompletableFuture<List<Released>> released =
+                    ask(coordinators(since), logs -> new ReleaseCommits(id), CALL_LIMIT);
+            return noted.thenCompose(value -> next.get()).thenCombine(released, (result, releases) -> {
+                if (!releases.stream().allMatch(Released::unbroken)) {
+                    throw new NoAnswer("a round took longer than commits may be held");
+                }
+                return result;
+            });
+        });
     }
 
     private CompletableFuture<Void> holdAndNote() {
@@ -201,17 +218,6 @@ public final class Round {
                         logs -> new ListInputs(link, logs),
                         CALL_LIMIT)
                 .thenApply(found::addInputs);
-    }
-
-    /** A round that found nothing new moves no point, so an idle link costs the controller nothing. */
-    private CompletableFuture<PointDelta> finish(Set<PartitionId> asked) {
-        boolean idle = isQuiet()
-                && !found.hasStuck()
-                && found.optional.isEmpty()
-                && since.entrySet().containsAll(found.required.entrySet());
-        return idle && asked.isEmpty()
-                ? CompletableFuture.completedFuture(PointDelta.IDLE)
-                : writer.confirmedLayout().thenApply(now -> confirm(now, asked));
     }
 
     /** Judged by the confirmed layout, so that a topic that was created or replaced meanwhile counts too. */

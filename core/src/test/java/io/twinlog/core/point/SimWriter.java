@@ -238,7 +238,10 @@ final class SimWriter {
     private CompletableFuture<?> serve(int broker, Call<?> call) {
         MarkerGate<SimTransaction> gate = gates.get(broker);
         if (call instanceof SurveyCommits survey) {
-            return commitsOnceLanded(gate, survey.logs(), Patience.LEAST);
+            requireLoaded(survey.logs());
+            MarkerGate.Landing<SimTransaction> landing = gate.landing(LINK.id(), false, gate.patience());
+            return CompletableFuture.completedFuture(
+                    commits(gate, survey.logs(), landing, !landing.expected().isDone()));
         }
         if (call instanceof HoldCommits hold) {
             holds++;
@@ -263,24 +266,28 @@ final class SimWriter {
                 call instanceof NoteMarks note ? marks(note.partitions()) : inputs(((ListInputs) call).logs()));
     }
 
-    private CompletableFuture<Commits> commitsOnceLanded(
-            MarkerGate<SimTransaction> gate, List<Led> logs, Duration patience) {
+    private void requireLoaded(List<Led> logs) {
         if (logs.stream()
                 .anyMatch(led -> led.leaderEpoch() == log(led.partition()).epoch
                         && !coordinator(log(led.partition())).isLoaded())) {
             throw new NoAnswer("loading");
         }
+    }
+
+    private CompletableFuture<Commits> commitsOnceLanded(
+            MarkerGate<SimTransaction> gate, List<Led> logs, Duration patience) {
+        requireLoaded(logs);
         MarkerGate.Landing<SimTransaction> landing = gate.landing(LINK.id(), false, patience);
         clock.schedule(
                 weakening == Weakening.NO_DRAIN ? Duration.ZERO : patience,
                 () -> landing.expected().complete(null));
-        boolean naming = weakening != Weakening.NO_DRAIN && weakening != Weakening.STUCK_COMMIT_UNNAMED;
-        return landing.expected()
-                .thenApplyAsync(
-                        landed -> commits(logs, naming ? landing.stillInFlight() : List.of(), gate.patience()), clock);
+        return landing.expected().thenApplyAsync(landed -> commits(gate, logs, landing, false), clock);
     }
 
-    private Commits commits(List<Led> logs, List<SimTransaction> stuck, Duration patience) {
+    private Commits commits(
+            MarkerGate<SimTransaction> gate, List<Led> logs, MarkerGate.Landing<SimTransaction> landing, boolean busy) {
+        boolean naming = weakening != Weakening.NO_DRAIN && weakening != Weakening.STUCK_COMMIT_UNNAMED;
+        List<SimTransaction> stuck = naming ? landing.stillInFlight() : List.of();
         Marks marks = marks(logs);
         List<Commit> completed = new ArrayList<>();
         boolean known = true;
@@ -302,7 +309,8 @@ final class SimWriter {
                 stuck.stream()
                         .map(each -> SimCoordinator.describe(each, transactionLog(each)))
                         .toList(),
-                patience.toMillis());
+                gate.patience().toMillis(),
+                busy);
     }
 
     private Marks marks(List<Led> partitions) {
