@@ -1,0 +1,61 @@
+# The checker: what counts as the truth
+
+**Problem.** A mirror that loses, tears or repeats a record can still report success, and a failover is allowed to lose
+some records. A checker has to tell an allowed loss from a broken promise, at 12,000 partitions, without trusting the
+product. It was written from the promises and the command line's JSON, without reading the agent or the protocol.
+
+## The truth about the log
+
+| Option | For | Against |
+|---|---|---|
+| Trust `twinlog verify` and the flip reports | No extra reading | Both clusters can agree and be wrong, and the reports are what is being tested |
+| Read the brokers' segment files | Sees every replica and marker | Needs the disks, and does not show what a client is served |
+| Stock consumers on each cluster's direct listeners | Works on any pair; shows what the promises speak of | Sees leaders only, and no markers |
+
+We took the third, with `verify` run at the end as an extra. A fresh scan of both clusters after the load is the truth.
+Where retention is too short for that, the readers that ran throughout stand in: one that goes back replaces what it had
+read. A record is identified by offset, ID and leader epoch. Without the epoch, a retried record that lands on its old
+offset would make a reading from the lost region look like one from the survivor.
+
+An acknowledgement does not say which cluster gave it, so P2 has its own instrument: a producer on each cluster's direct
+listeners that never stops and never retries. Only a write *sent* after the other cluster had *acknowledged* one counts
+against the promise, so a slow reply cannot raise a false alarm.
+
+Events are variable-length integers in 256 files by partition, so the checker holds one file's worth a thread. Only
+transactions and the pipeline's inputs are kept across partitions. Recording runs of records instead of single ones was
+considered and not built: at Kestrel's 33 records a second a partition, a poll brings one to three.
+
+## Showing that it can fail
+
+- Unit tests spoil an honest recording in one way each, for every one of P1 to P6.
+- On one stock cluster with no agent, given as both east and west (63,709 records, 1,400 transactions, 2,000 producers, 300
+  groups), it reported P2, 2,724 times, and nothing else. So Kafka's own behaviour without faults raises no alarm.
+- The `torn` profile, seed 1, on a heavily loaded machine:
+
+| | Transactions checked | Torn | Inputs without exactly one result |
+|---|---|---|---|
+| With the recovery point | 33,510 | 0 | 0 |
+| With `jvm_options = -Dtwinlog.test.withoutRecoveryPoint=true` | 8,084 | 119 | 76 |
+
+## What it found, and where it was wrong
+
+- The first `smoke` run broke none of P1 to P6, but consumers on the new group protocol died with
+  `GroupIdNotFoundException` at switchovers: their membership had not crossed. A checker of records alone would have passed,
+  since the drill starts a dead client again. Fatal client errors are therefore violations.
+- Flip time counts partitions and groups, and hid that 9 of 20 producers on the older transaction protocol took 30 to 60 s to
+  commit again after a 7 s failover. Kafka's Java sender sleeps for a whole request timeout when it drops a queued
+  `AddPartitionsToTxn` after an abortable error. `transactions_resume_s` was added.
+- Wrong guess: a light producer could be as strict as librdkafka and take a refused sequence number as fatal. It is built on
+  Kafka's network client, so it introduces itself as the Java client and gets that client's answers. It now starts a new
+  epoch, as that client does.
+- False alarm: a failover listed an aborted transaction from offset 93, where the checker expected 161. An unclean election
+  earlier in the run had hit that producer, and the broker counted both as one open transaction. The checker now accepts an
+  earlier offset of the same producer, only near an unclean election.
+- Two figures were wrong at first. The write gap took in an idle partition's silence before the probes began (27.8 s), and
+  lag took in the time in which there was no standby.
+
+## What it cannot see
+
+A follower that differs from its leader, unless it is elected or `verify` finds it. Two writers that overlap for less than
+the 100 ms between direct writes. Anything that an unclean election excuses: the allowance is by time, not by partition.
+Compacted topics, which the load does not use.
