@@ -20,8 +20,13 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** What all clients of one load process share. */
 final class Stage {
     /** The documented settings for leaving a silent region. */
-    private static final Map<String, Object> TUNED =
-            Map.of("request.timeout.ms", 5_000, "metadata.recovery.rebootstrap.trigger.ms", 5_000);
+    private static final Map<String, Object> TUNED = Map.of(
+            "request.timeout.ms",
+            5_000,
+            "socket.connection.setup.timeout.ms",
+            3_000,
+            "metadata.recovery.rebootstrap.trigger.ms",
+            5_000);
 
     final Layout layout;
     final Bootstraps addresses;

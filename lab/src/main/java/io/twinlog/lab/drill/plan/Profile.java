@@ -36,6 +36,7 @@ public record Profile(
         int awayS,
         List<Step> steps,
         boolean faultsInFlips,
+        boolean shortTimeouts,
         List<String> jvmOptions,
         Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
@@ -70,7 +71,7 @@ public record Profile(
 
     /** Clients keep their default settings unless a region goes silent, which needs short timeouts. */
     public boolean tunedClients() {
-        return steps.contains(Step.FAILOVER_SILENT);
+        return shortTimeouts || steps.contains(Step.FAILOVER_SILENT);
     }
 
     private static void require(boolean condition, String rule) {

@@ -135,6 +135,7 @@ public final class Profiles {
                         .map(Profiles::step)
                         .toList(),
                 flag("faults_in_flips"),
+                flag("short_timeouts"),
                 Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
                         .filter(option -> !option.isEmpty())
                         .toList(),

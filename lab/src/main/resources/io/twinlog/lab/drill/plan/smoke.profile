@@ -24,3 +24,4 @@ away_s = 0
 steps = switchover, switchover, failover, rejoin, switchover
 faults_in_flips = false
 jvm_options =
+short_timeouts = false
