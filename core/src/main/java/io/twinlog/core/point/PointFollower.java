@@ -32,10 +32,10 @@ public final class PointFollower {
     static final Duration SWEEP = Duration.ofSeconds(10);
 
     /** A round is given twice what the last one took, within these. */
-    private static final Duration LEAST_ROUND_LIMIT = Duration.ofSeconds(5);
+    private static final Duration LEAST_ROUND_LIMIT = Duration.ofSeconds(3);
 
     private static final Duration MOST_ROUND_LIMIT = Duration.ofSeconds(12);
-    private static final Duration MOST_RETRY = Duration.ofSeconds(2);
+
     private static final Duration FIRST_POINT_RETRY = Duration.ofMillis(50);
     private static final Duration ADOPTION_LIMIT = Duration.ofSeconds(3);
 
@@ -180,20 +180,18 @@ public final class PointFollower {
                                 refreshedAtNanos = refresh ? now : refreshedAtNanos;
                                 take(delta, now);
                             } else {
-                                // It may have held commits for as long as it took.
-                                standby.loop()
-                                        .schedule(
-                                                between(hasBase ? INTERVAL : FIRST_POINT_RETRY, lastRound, MOST_RETRY),
-                                                this::ask);
+                                standby.loop().schedule(hasBase ? INTERVAL : FIRST_POINT_RETRY, this::ask);
                             }
                         },
                         standby.loop());
     }
 
     private void take(PointDelta delta, long askedAtNanos) {
+        // One long hold is a hiccup, after which the next point is all the more urgent.
+        long steadyHeldMs = Math.min(heldMs, delta.heldMs());
         heldMs = delta.heldMs();
         long dueNanos = askedAtNanos + INTERVAL.toNanos() - standby.loop().nanos();
-        long restNanos = TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * heldMs);
+        long restNanos = TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * steadyHeldMs);
         standby.loop().schedule(Duration.ofNanos(Math.max(dueNanos, restNanos)), this::ask);
         hasBase = true;
         keeper.add(delta, askedAtNanos);

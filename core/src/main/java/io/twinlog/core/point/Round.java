@@ -59,6 +59,9 @@ public final class Round {
 
         long nanos();
 
+        /** The same for each round of a link. */
+        HoldBudget budget();
+
         Layout layout();
 
         /** A layout that reflects all that the controller had decided when this was called. */
@@ -90,9 +93,11 @@ public final class Round {
     /** Fails with {@link NoAnswer}, naming the cause, if the round has to be dropped. */
     public static CompletableFuture<PointDelta> take(Writer writer, LinkVersion link, UUID id, TakePoint ask) {
         Round round = new Round(writer, link, id, ask.since(), false);
+        writer.budget().requireRested(writer.nanos());
         return round.noteOptional(ask.sweep() ? round.layout.all() : ask.also())
                 .thenCompose(noted -> round.survey())
-                .thenCompose(surveyed -> round.complete(ask));
+                .thenCompose(surveyed -> round.complete(ask))
+                .whenComplete((delta, failure) -> round.account(failure));
     }
 
     /** A whole point at the end of every log. Markers then wait until the link changes. */
@@ -120,6 +125,14 @@ public final class Round {
                         link,
                         id,
                         new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
+    }
+
+    private void account(@Nullable Throwable failure) {
+        if (failure == null) {
+            writer.budget().succeeded();
+        } else if (heldNanos > 0) {
+            writer.budget().failed(heldNanos, writer.nanos(), Futures.message(failure));
+        }
     }
 
     /** The confirmed layout; empty if the inputs cannot be told, and the point has to be whole. */

@@ -119,6 +119,19 @@ class PointSimulationTest {
     }
 
     @Test
+    void holdsSeldomWhileNoFirstPointCanBeFound() {
+        Simulation simulation = new Simulation(1, Weakening.NONE);
+        simulation.writer.outputs.forEach(log -> log.writeMs = 2500);
+        simulation.writer.bystander.offline = true;
+
+        simulation.clock.run(Duration.ofSeconds(120));
+
+        assertThat(simulation.standby.commits).isZero();
+        assertThat(simulation.writer.holds / simulation.writer.transactionLogs.size())
+                .isBetween(2, 20);
+    }
+
+    @Test
     void holdsAndStoresNothingWhenIdle() {
         Simulation simulation = afterFirstPoint();
         simulation.writer.producing = false;

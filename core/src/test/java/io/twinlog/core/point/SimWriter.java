@@ -65,6 +65,7 @@ final class SimWriter {
     private final List<MarkerGate<SimTransaction>> gates = new ArrayList<>();
     private final Map<SimLog, SimCoordinator> coordinators = new HashMap<>();
     private final Map<Integer, SimTransaction> active = new TreeMap<>();
+    private final HoldBudget budget = new HoldBudget();
     private SimLayout driversLayout;
 
     SimWriter(SimClock clock, Weakening weakening) {
@@ -150,6 +151,11 @@ final class SimWriter {
                     @Override
                     public long nanos() {
                         return clock.nanos();
+                    }
+
+                    @Override
+                    public HoldBudget budget() {
+                        return budget;
                     }
 
                     @Override
