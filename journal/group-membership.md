@@ -47,3 +47,10 @@ that. The old writer now waits until it has read the new writer's mark.
 switchovers, a failover and a restart, while the offsets logs were being compacted. All 60,000 offsets were there after
 each, and each of the 3,000 members' next heartbeat was accepted. The settle phase took 280, 665, 513 and 378 ms. This was
 one run, on a 32-core machine at a load average near 57 and without the optimising compiler, so it is no benchmark.
+
+## A stall that looked like a group's
+
+Now and then a running consumer read nothing more after a switchover, though it stayed a member. In a loop of switchovers
+under `ExactlyOnceIT`'s load it happened at the third. The client's log showed a leader hint with the epoch to which the
+old writer had just jumped, after which it discarded the new writer's lower epoch as stale. Once such hints were kept out
+of late answers (`LateAnswers`), the same loop passed 12 switchovers with each result once and no Streams rebalance.
