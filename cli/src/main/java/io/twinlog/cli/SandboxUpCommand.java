@@ -66,6 +66,9 @@ final class SandboxUpCommand extends BaseCommand {
     @Option(names = "--combined", description = "Run the controllers inside the first brokers.")
     boolean combined;
 
+    @Option(names = "--secured", description = "Use TLS, logins and ACLs. Client settings are in DIR/security.")
+    boolean secured;
+
     @Option(
             names = "--light",
             negatable = true,
@@ -81,6 +84,7 @@ final class SandboxUpCommand extends BaseCommand {
         when(noLink, SandboxOptions::withoutLink);
         when(noAgent, SandboxOptions::withoutAgent);
         when(sameNodeIds, SandboxOptions::sameNodeIds);
+        when(secured, SandboxOptions::secured);
         when(combined, SandboxOptions::combined);
         output.progress("Starting a sandbox in " + folder.dir + "...");
         Sandbox sandbox = Sandbox.up(folder.dir, options);

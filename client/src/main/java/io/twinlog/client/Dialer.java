@@ -1,11 +1,15 @@
 package io.twinlog.client;
 
+import io.twinlog.core.Refusal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.network.ChannelBuilder;
+import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -19,8 +23,21 @@ public interface Dialer {
         return () -> {
             Map<Object, Object> all = new HashMap<>(settings.get());
             all.putIfAbsent(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "unused:1");
-            return ClientUtils.createChannelBuilder(
-                    new AdminClientConfig(all, false) {}, Time.SYSTEM, new LogContext());
+            AdminClientConfig config = new AdminClientConfig(all, false) {};
+            checkLogin(config);
+            return ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext());
         };
+    }
+
+    /** Kafka's message for a misquoted login repeats parts of the password, and would reach logs and {@code status}. */
+    private static void checkLogin(AdminClientConfig config) {
+        try {
+            if (config.getPassword(SaslConfigs.SASL_JAAS_CONFIG) != null) {
+                JaasContext.loadClientContext(config.values());
+            }
+        } catch (IllegalArgumentException | KafkaException e) {
+            throw new Refusal("The setting sasl.jaas.config is not one allowed login module with its options;"
+                    + " check its quotes and its final semicolon.");
+        }
     }
 }

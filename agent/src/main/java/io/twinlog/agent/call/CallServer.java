@@ -30,10 +30,12 @@ import org.slf4j.LoggerFactory;
 /** Serves calls on a broker or a controller. Handlers run on worker threads, never on Kafka's. */
 public final class CallServer {
     private static final Logger LOG = LoggerFactory.getLogger(CallServer.class);
+    private static final int LOOKS_A_PRINCIPAL = 32;
 
     private final String clusterId;
     private final Executor workers;
     private final Map<String, Route<?, ?>> routes = new ConcurrentHashMap<>();
+    private final Map<String, Integer> looking = new ConcurrentHashMap<>();
     private volatile Function<Envelope, Optional<CompletableFuture<Reply>>> toDriver = envelope -> Optional.empty();
 
     /** May block. */
@@ -121,7 +123,7 @@ public final class CallServer {
     public CompletableFuture<Reply> dispatch(Envelope envelope, Caller caller) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         try {
-            workers.execute(() -> run(envelope, caller)
+            workers.execute(() -> runInShare(envelope, caller)
                     .whenComplete(
                             (answer, failure) -> reply.complete(failure == null ? answer : failed(envelope, failure))));
         } catch (RejectedExecutionException e) {
@@ -152,6 +154,19 @@ public final class CallServer {
         } catch (Exception | LinkageError e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Workers also renew leases, so those who may only look get a share of them, until their calls have really ended. */
+    private CompletableFuture<Reply> runInShare(Envelope envelope, Caller caller) {
+        Route<?, ?> route = routes.get(String.valueOf(envelope.type()));
+        if (route == null || route.access() != Access.READ || caller.context() == null) {
+            return run(envelope, caller);
+        }
+        CompletableFuture<Reply> reply = looking.merge(caller.principal(), 1, Integer::sum) > LOOKS_A_PRINCIPAL
+                ? CompletableFuture.failedFuture(new NoAnswer(caller.principal() + " has too many calls under way"))
+                : run(envelope, caller);
+        return reply.whenComplete((answer, failure) ->
+                looking.computeIfPresent(caller.principal(), (principal, count) -> count == 1 ? null : count - 1));
     }
 
     private Route<?, ?> route(Envelope envelope) {

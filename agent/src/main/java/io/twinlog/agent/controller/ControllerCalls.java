@@ -16,6 +16,10 @@ public interface ControllerCalls {
     /** On the standby: deletes copies, by topic ID. */
     record DropTopics(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
 
+    /** Creates one of Twinlog's own topics, unless it exists. Clients cannot, or they could choose its settings. */
+    record CreateOwnTopic(String name, int partitions, short replicas, Map<String, String> settings)
+            implements Call<Applied> {}
+
     /** Moves the cluster into its own range of producer IDs, if every node has the agent. */
     record ClaimProducerIds() implements Call<Applied> {}
 

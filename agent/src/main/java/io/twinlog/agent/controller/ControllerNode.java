@@ -34,6 +34,7 @@ final class ControllerNode {
         serve(Store.BumpEpochs.class, epochs::bump);
         serve(ControllerCalls.MirrorAccess.class, access::apply);
         serveWrite(ControllerCalls.MirrorTopics.class, topics::apply);
+        serveWrite(ControllerCalls.CreateOwnTopic.class, topics::createOwn);
         serveWrite(ControllerCalls.DropTopics.class, topics::drop);
         serveWrite(
                 ControllerCalls.ClaimProducerIds.class,

@@ -3,6 +3,8 @@ package io.twinlog.agent.controller;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.sync.TopicSettings;
 import io.twinlog.core.sync.TopicSpec;
@@ -26,8 +28,8 @@ import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 
 /**
- * Makes and drops the standby's topics. Kafka checks and places each one, and its records then get the writer's topic
- * ID. A record that cannot be replayed kills the controller, so names and IDs are checked here first.
+ * Makes and drops the standby's topics, and makes Twinlog's own. Kafka checks and places each one, and a copy then gets
+ * the writer's topic ID. A record that cannot be replayed kills the controller, so names and IDs are checked here first.
  */
 final class MirrorTopics {
     /** A wider topic is created with this many partitions, and grown by later calls. */
@@ -85,14 +87,11 @@ final class MirrorTopics {
         if (Uuid.RESERVED.contains(id) || quorum.topicName(id).isPresent()) {
             throw new Refusal("Its topic ID is in use on the standby under another name.");
         }
-        CreatableTopic request = new CreatableTopic()
-                .setName(topic.name())
-                .setNumPartitions(Math.min(topic.partitions(), MAX_NEW_PARTITIONS))
-                .setReplicationFactor((short) topic.replicationFactor());
-        topic.settings()
-                .forEach((key, value) -> request.configs()
-                        .add(new CreatableTopicConfig().setName(key).setValue(value)));
-        List<ApiMessageAndVersion> records = quorum.planTopic(request);
+        List<ApiMessageAndVersion> records = planTopic(
+                topic.name(),
+                Math.min(topic.partitions(), MAX_NEW_PARTITIONS),
+                (short) topic.replicationFactor(),
+                topic.settings());
         for (ApiMessageAndVersion record : records) {
             if (record.message() instanceof TopicRecord created) {
                 created.setTopicId(id);
@@ -101,6 +100,29 @@ final class MirrorTopics {
             }
         }
         return records;
+    }
+
+    Map<String, String> createOwn(ControllerCalls.CreateOwnTopic call, Batch batch) {
+        if (!Internal.isTwinlogs(call.name())) {
+            throw new Refusal(call.name() + " is not one of Twinlog's topics; use a Kafka client for it.");
+        }
+        try {
+            if (quorum.topicId(call.name()).isEmpty()) {
+                batch.offer(planTopic(call.name(), call.partitions(), call.replicas(), call.settings()));
+            }
+        } catch (ApiException e) {
+            throw new NoAnswer("cannot create " + call.name() + ": " + e.getMessage());
+        }
+        return Map.of();
+    }
+
+    private List<ApiMessageAndVersion> planTopic(
+            String name, int partitions, short replicas, Map<String, String> settings) {
+        CreatableTopic request =
+                new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);
+        settings.forEach((key, value) ->
+                request.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
+        return quorum.planTopic(request);
     }
 
     private List<ApiMessageAndVersion> reconfigure(TopicSpec topic) {

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TopicGuard {
     private static final Logger LOG = LoggerFactory.getLogger(TopicGuard.class);
+    private static final String CREATE = "create";
 
     private final MetadataLog log;
 
@@ -42,7 +43,7 @@ final class TopicGuard {
             return covering.size() > 1
                     ? Optional.of("Links " + Names.some(covering) + " would each cover " + topic
                             + "; exclude it from all but one with 'twinlog link alter'.")
-                    : readOnly(topic, "create");
+                    : readOnly(topic, CREATE);
         });
     }
 
@@ -122,16 +123,15 @@ final class TopicGuard {
     }
 
     private Optional<String> readOnly(String topic, String verb) {
-        return owner(topic).flatMap(link -> {
-            if (MetadataLog.isShadow(link.spec(), topic)) {
-                return Optional.of("Cannot " + verb + " " + topic + ": it belongs to link " + link.name()
-                        + " and goes away with it.");
-            }
-            return link.phase().takesWrites()
-                    ? Optional.empty()
-                    : Optional.of("Cannot " + verb + " " + topic + " here: link " + link.name()
-                            + " covers it and this cluster is not the writer; do it on the writer.");
-        });
+        if (Internal.isTwinlogs(topic) && (verb.equals(CREATE) || !log.links().isEmpty())) {
+            return Optional.of("Cannot " + verb + " " + topic + ": names that start with " + Internal.PREFIX
+                    + " are Twinlog's own.");
+        }
+        return owner(topic)
+                .flatMap(link -> link.phase().takesWrites()
+                        ? Optional.empty()
+                        : Optional.of("Cannot " + verb + " " + topic + " here: link " + link.name()
+                                + " covers it and this cluster is not the writer; do it on the writer."));
     }
 
     private Optional<ApiError> check(Supplier<Optional<String>> rule) {

@@ -39,7 +39,7 @@ public final class Acknowledgements {
     }
 
     /** Newer clients produce to a topic by its ID alone. Empty if that is unknown. */
-    static String topicName(LinkView view, @Nullable String name, Uuid id) {
+    public static String topicName(LinkView view, @Nullable String name, Uuid id) {
         if (name != null && !name.isEmpty()) {
             return name;
         }
@@ -62,7 +62,10 @@ public final class Acknowledgements {
                     partition.setErrorMessage(verdict.isFinal() ? Fence.standbyMessage(link) : null);
                 }
             }
-            if (verdict.acknowledges() && listeners.followed(request) == null) {
+            if (verdict.acknowledges()
+                    && listeners.followed(request) == null
+                    && topic.partitionResponses().stream()
+                            .anyMatch(partition -> partition.errorCode() == Errors.NONE.code())) {
                 direct.saw(link, request.header().clientId());
             }
         }

@@ -117,7 +117,9 @@ public final class SequenceGaps implements Component {
     private AbstractResponse answered(Request request, AbstractResponse response) {
         for (TopicProduceResponse topic : ((ProduceResponse) response).data().responses()) {
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
-                if (partition.errorCode() != Errors.NONE.code()) {
+                // A client with no rights must not crowd out what is remembered of the others.
+                if (partition.errorCode() != Errors.NONE.code()
+                        && partition.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
                     String name = Acknowledgements.topicName(broker.view(), topic);
                     Lane lane = new Lane(request.context().connectionId, new TopicPartition(name, partition.index()));
                     if (broker.view().linkOfTopic(name) != null

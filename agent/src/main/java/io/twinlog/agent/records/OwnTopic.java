@@ -1,6 +1,8 @@
 package io.twinlog.agent.records;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
 import java.util.List;
@@ -8,12 +10,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.CreateTopicsRequest;
-import org.apache.kafka.common.requests.CreateTopicsResponse;
 
 /** A compacted topic of Twinlog's own, replicated like the cluster's group offsets. Nothing in it expires. */
 final class OwnTopic {
@@ -44,36 +40,27 @@ final class OwnTopic {
             return;
         }
         short replicas = broker.server().config().groupCoordinatorConfig().offsetsTopicReplicationFactor();
-        CreatableTopic topic =
-                new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);
-        Map.of(
-                        TopicConfig.CLEANUP_POLICY_CONFIG,
-                        TopicConfig.CLEANUP_POLICY_COMPACT,
-                        TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-                        String.valueOf(Math.min(2, replicas)),
-                        TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
-                        "false",
-                        TopicConfig.COMPRESSION_TYPE_CONFIG,
-                        "producer",
-                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-                        String.valueOf(64 << 20),
-                        TopicConfig.SEGMENT_BYTES_CONFIG,
-                        String.valueOf(128 << 20),
-                        // Purged records leave the disk within a day.
-                        TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG,
-                        String.valueOf(TimeUnit.HOURS.toMillis(12)))
-                .forEach((key, value) -> topic.configs()
-                        .add(new CreatableTopicConfig().setName(key).setValue(value)));
-        CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs((int) LogCalls.TIMEOUT.toMillis());
-        request.topics().add(topic);
-        CreateTopicsResponse response = broker.network()
-                .withController(
-                        LogCalls.TIMEOUT,
-                        connection -> connection.call(new CreateTopicsRequest.Builder(request), LogCalls.TIMEOUT));
-        var result = response.data().topics().iterator().next();
-        if (result.errorCode() != Errors.NONE.code() && result.errorCode() != Errors.TOPIC_ALREADY_EXISTS.code()) {
-            throw new NoAnswer("cannot create " + name + ": " + result.errorMessage());
-        }
+        Map<String, String> settings = Map.of(
+                TopicConfig.CLEANUP_POLICY_CONFIG,
+                TopicConfig.CLEANUP_POLICY_COMPACT,
+                TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                String.valueOf(Math.min(2, replicas)),
+                TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                "false",
+                TopicConfig.COMPRESSION_TYPE_CONFIG,
+                "producer",
+                TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                String.valueOf(64 << 20),
+                TopicConfig.SEGMENT_BYTES_CONFIG,
+                String.valueOf(128 << 20),
+                // Purged records leave the disk within a day.
+                TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG,
+                String.valueOf(TimeUnit.HOURS.toMillis(12)));
+        broker.network()
+                .await(
+                        Address.CONTROLLER,
+                        new ControllerCalls.CreateOwnTopic(name, partitions, replicas, settings),
+                        LogCalls.TIMEOUT);
     }
 
     /** Blocks until the entries are replicated, and returns the offset of the first. */

@@ -46,7 +46,7 @@ final class AccessSync {
     /** Blocks, and returns what could not cross over. */
     List<Problem> apply(Link link, LocalAccess.Listing writer) {
         LinkView view = metadata.seen().view();
-        AccessScope scope = access.scope(link, writer.superUsers());
+        AccessScope scope = access.scope(view, link, writer.superUsers());
         Set<String> ledger = new TreeSet<>(LocalAccess.ledger(view, link).fingerprints());
         Set<String> shared = new HashSet<>(ledger);
         shared.addAll(writer.ledger().fingerprints());

@@ -18,16 +18,20 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
 
 /** The ACLs, quotas, SCRAM credentials and group settings of this cluster that concern a link. */
 final class LocalAccess {
+    private static final String EVERYONE = "User:*";
+
     private final Set<String> superUsers;
     private final boolean enforced;
 
@@ -51,11 +55,11 @@ final class LocalAccess {
         view.links().stream()
                 .filter(other -> !other.phase().writerSide())
                 .forEach(other -> imported.addAll(ledger(view, other).fingerprints()));
-        List<AccessEntry> entries = entries(view.image(), scope(link, List.of())).stream()
+        List<AccessEntry> entries = entries(view.image(), scope(view, link, List.of())).stream()
                 .map(entry -> imported.contains(entry.fingerprint()) ? entry.asImported() : entry)
                 .sorted(Comparator.comparing(AccessEntry::toString))
                 .toList();
-        return new Listing(entries, ledger(view, link), List.copyOf(superUsers), enforced);
+        return new Listing(entries, ledger(view, link), List.copyOf(staying(view)), enforced);
     }
 
     /** Whether this cluster checks ACLs at all. */
@@ -63,8 +67,20 @@ final class LocalAccess {
         return enforced;
     }
 
-    AccessScope scope(Link link, List<String> peerSuperUsers) {
-        Set<String> both = new HashSet<>(superUsers);
+    /** Super users, and the logins of either cluster's brokers: one cluster must not set the other's passwords. */
+    private Set<String> staying(LinkView view) {
+        Set<String> principals = new TreeSet<>(superUsers);
+        view.image().acls().acls().values().stream()
+                .filter(acl -> acl.operation() == AclOperation.CLUSTER_ACTION
+                        && acl.resourceType() == ResourceType.CLUSTER
+                        && acl.permissionType() == AclPermissionType.ALLOW
+                        && !acl.principal().equals(EVERYONE))
+                .forEach(acl -> principals.add(acl.principal()));
+        return principals;
+    }
+
+    AccessScope scope(LinkView view, Link link, List<String> peerSuperUsers) {
+        Set<String> both = staying(view);
         both.addAll(peerSuperUsers);
         return new AccessScope(link.spec(), both);
     }

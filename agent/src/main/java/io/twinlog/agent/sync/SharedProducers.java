@@ -3,6 +3,7 @@ package io.twinlog.agent.sync;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.time.Duration;
@@ -10,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.network.Request;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -67,6 +70,9 @@ final class SharedProducers {
         String connection = request.context().connectionId();
         if (!connections.containsKey(connection)) {
             long id = producerId((ProduceRequest) request.body());
+            if (ProducerIdRanges.isShared(id) && !mayWrite(request)) {
+                return false;
+            }
             connections.put(
                     connection,
                     ProducerIdRanges.isShared(id)
@@ -75,6 +81,17 @@ final class SharedProducers {
                             : Optional.empty());
         }
         return false;
+    }
+
+    /** Otherwise a client with no rights could keep a link from being created. */
+    private boolean mayWrite(Request request) {
+        return ((ProduceRequest) request.body())
+                .data().topicData().stream()
+                        .map(topic -> Acknowledgements.topicName(broker.view(), topic.name(), topic.topicId()))
+                        .anyMatch(topic -> broker.requests()
+                                .apis()
+                                .authHelper()
+                                .authorize(request.context(), AclOperation.WRITE, ResourceType.TOPIC, topic));
     }
 
     private static long producerId(ProduceRequest request) {

@@ -15,6 +15,7 @@ import io.twinlog.lab.drill.record.RecordingFiles;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.lab.sandbox.User;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,11 +67,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
 
     private void exercise(Layout layout, Workspace workspace, Sandbox sandbox)
             throws IOException, InterruptedException {
-        Bootstraps addresses = new Bootstraps(
-                sandbox.clients(),
-                sandbox.east().direct(),
-                sandbox.west().direct(),
-                sandbox.clientSettings(sandbox.clients()));
+        Bootstraps addresses = addresses(sandbox, User.APPLICATION);
         Operator operator =
                 new Operator(layout, workspace, (site, arguments) -> sandbox.run(site.toString(), arguments));
         narrator.accept("Linked, east writing. Creating %d partitions, which appear on west by themselves."
@@ -89,7 +86,12 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             long startUs = Clock.nowUs();
             TimeUnit.SECONDS.sleep(profile.steadyS());
             Scenario scenario = new Scenario(
-                    layout, addresses, operator, new Faults(sandbox, layout, addresses, seed), load, narrator);
+                    layout,
+                    addresses,
+                    operator,
+                    new Faults(sandbox, layout, addresses(sandbox, User.OPERATOR), seed),
+                    load,
+                    narrator);
             try {
                 profile.steps().forEach(scenario::play);
             } catch (Refusal e) {
@@ -109,6 +111,14 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         }
     }
 
+    private static Bootstraps addresses(Sandbox sandbox, User user) {
+        return new Bootstraps(
+                sandbox.clients(),
+                sandbox.east().direct(),
+                sandbox.west().direct(),
+                sandbox.clientSettings(user, sandbox.clients()));
+    }
+
     private SandboxOptions options() {
         SandboxOptions options = new SandboxOptions()
                 .fullSpeed(profile.fullSpeed())
@@ -117,6 +127,9 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 .heap(profile.heap())
                 .rttMs(profile.rttMs())
                 .internalPartitions(profile.internalPartitions());
+        if (profile.secured()) {
+            options.secured();
+        }
         profile.jvmOptions().forEach(options::jvmOption);
         profile.kafkaSettings().forEach(options::setting);
         profile.agentSettings().forEach(options::agentSetting);

@@ -23,13 +23,16 @@ final class KafkaSettings {
 
     private KafkaSettings() {}
 
-    static Map<String, String> of(Node node, Cluster cluster, SandboxOptions options) {
+    static Map<String, String> of(Node node, Cluster cluster, SandboxOptions options, Security security) {
         Map<String, String> settings = new TreeMap<>(MODEST);
         settings.put("node.id", String.valueOf(node.id()));
         settings.put("process.roles", roles(node));
         settings.put("log.dirs", String.join(",", node.logDirs()));
         settings.putAll(network(node, cluster));
         settings.putAll(replication(options));
+        if (options.secured) {
+            settings.putAll(security.kafkaSettings(cluster.name()));
+        }
         settings.putAll(options.settings);
         settings.putAll(options.clusterSettings.getOrDefault(cluster.name(), Map.of()));
         return settings;

@@ -1,5 +1,6 @@
 package io.twinlog.lab.sandbox;
 
+import io.twinlog.client.SettingsFile;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.relay.Relay;
 import java.nio.file.Files;
@@ -7,6 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 
 /** Writes each process's files and knows its command line. */
@@ -37,9 +40,10 @@ final class Launcher {
 
     private final SandboxOptions options;
     private final Installation release;
+    private final Security security;
 
     Launcher(Path dir, SandboxOptions options) {
-
+        this.security = new Security(dir);
         this.options = options;
         this.release = new Installation(dir.resolve("release"));
     }
@@ -48,6 +52,16 @@ final class Launcher {
         return release;
     }
 
+    Security security() {
+        return security;
+    }
+
+    /** A user's settings for a Kafka client. */
+    Map<String, String> clientSettings(User user) {
+        return secured(() -> SettingsFile.read(security.settingsFile(user)), options.clientSettings);
+    }
+
+    /** The operator's settings, for commands. */
     Path clientSettings() {
         return release.home().resolve("client.properties");
     }
@@ -55,18 +69,22 @@ final class Launcher {
     void install(Installation from) {
         from.copyTo(release.home());
         Disk.write(logging(), LOGGING);
-        Disk.writeSettings(clientSettings(), options.clientSettings);
+        if (options.secured) {
+            security.generate();
+        }
+        Disk.writeSettings(clientSettings(), clientSettings(User.OPERATOR));
     }
 
     void configure(Node node, Cluster cluster) {
-        Disk.writeSettings(kafkaSettings(node), KafkaSettings.of(node, cluster, options));
+        Disk.writeSettings(kafkaSettings(node), KafkaSettings.of(node, cluster, options, security));
         useAgent(node, options.agent);
     }
 
     /** A node loads the agent if it has the agent's settings file. */
     void useAgent(Node node, boolean agent) {
         if (agent) {
-            Disk.writeSettings(agentSettings(node), options.agentSettings);
+            Disk.writeSettings(
+                    agentSettings(node), secured(() -> security.agentSettings(node.cluster()), options.agentSettings));
         } else {
             Disk.deleteTree(agentSettings(node));
         }
@@ -112,13 +130,21 @@ final class Launcher {
     }
 
     void launchWitness(JavaProcess witness) {
-        Path settings = Disk.writeSettings(witness.dir().resolve("witness.properties"), options.witnessSettings);
+        Path settings = Disk.writeSettings(
+                witness.dir().resolve("witness.properties"),
+                secured(security::witnessSettings, options.witnessSettings));
         List<String> arguments = new ArrayList<>(SHORT_LIVED);
         arguments.add("-Xmx128m");
         arguments.addAll(release.commandLine());
         arguments.addAll(List.of("witness", "--listen", Ports.address(witness.port())));
         arguments.addAll(List.of("--config", settings.toString()));
         witness.launch(arguments, options.detached);
+    }
+
+    private Map<String, String> secured(Supplier<Map<String, String>> ifSecured, Map<String, String> chosen) {
+        Map<String, String> settings = new TreeMap<>(options.secured ? ifSecured.get() : Map.of());
+        settings.putAll(chosen);
+        return settings;
     }
 
     private void formatController(Node node, Cluster cluster) {

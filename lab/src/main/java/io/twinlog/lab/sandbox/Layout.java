@@ -119,6 +119,6 @@ record Layout(Map<String, Cluster> clusters, int relayPort, int witnessPort, int
     }
 
     private static String witnessUrl(SandboxOptions options, int port) {
-        return (options.witnessSettings.isEmpty() ? "http://" : "https://") + Ports.address(port);
+        return (options.witnessSettings.isEmpty() && !options.secured ? "http://" : "https://") + Ports.address(port);
     }
 }

@@ -87,6 +87,9 @@ final class Processes {
         }
         launch(allNodes().toList());
         allNodes().forEach(node -> node.process().awaitServing());
+        if (layout.options().secured) {
+            layout.clusters().values().parallelStream().forEach(launcher.security()::admitUsers);
+        }
     }
 
     /** From now on the processes outlive this one, if the options ask for that. */

@@ -27,7 +27,8 @@ public final class Sandbox implements AutoCloseable {
     private static final Duration PROMOTABLE_LIMIT = Duration.ofMinutes(2);
 
     /** All that a sandbox puts in its folder, and so all that it may delete. */
-    private static final List<String> CONTENTS = List.of(EAST, WEST, WITNESS, "relay", "release", Layout.FILE);
+    private static final List<String> CONTENTS =
+            List.of(EAST, WEST, WITNESS, "relay", "release", Security.FOLDER, Layout.FILE);
 
     private final Path dir;
     private final Processes processes;
@@ -97,11 +98,21 @@ public final class Sandbox implements AutoCloseable {
         return processes.layout().witness();
     }
 
-    /** A fresh, changeable map of settings for a Kafka client of this sandbox. */
+    /** A fresh, changeable map of settings for an application of this sandbox. */
     public Map<String, Object> clientSettings(String bootstrapServers) {
-        Map<String, Object> settings = new HashMap<>(processes.layout().options().clientSettings);
+        return clientSettings(User.APPLICATION, bootstrapServers);
+    }
+
+    /** The same for any user. Users differ only in a secured sandbox. */
+    public Map<String, Object> clientSettings(User user, String bootstrapServers) {
+        Map<String, Object> settings = new HashMap<>(processes.launcher().clientSettings(user));
         settings.put("bootstrap.servers", bootstrapServers);
         return settings;
+    }
+
+    /** The keys and passwords of a secured sandbox. */
+    public Security security() {
+        return processes.launcher().security();
     }
 
     /** What {@code sandbox.json} holds. */
@@ -116,10 +127,14 @@ public final class Sandbox implements AutoCloseable {
 
     /** Runs a command against a cluster with {@code --json}, and returns however it ends. */
     public CommandRun run(String cluster, String... arguments) {
+        return runAs(processes.launcher().clientSettings(), cluster, arguments);
+    }
+
+    /** The same with another {@code --command-config} than the operator's. */
+    public CommandRun runAs(Path commandConfig, String cluster, String... arguments) {
         List<String> all = new ArrayList<>(List.of(arguments));
         all.addAll(List.of("--json", "--bootstrap-server", cluster(cluster).direct()));
-        all.addAll(List.of(
-                "--command-config", processes.launcher().clientSettings().toString()));
+        all.addAll(List.of("--command-config", commandConfig.toString()));
         return CommandRun.of(release(), all);
     }
 
@@ -146,7 +161,11 @@ public final class Sandbox implements AutoCloseable {
                 "--writer=" + cluster(writer).peer(),
                 "--witness=" + cluster(writer).witnessUrl(),
                 "--standby-witness=" + cluster(standby).witnessUrl());
-        return twinlog(writer, concat(arguments, moreArguments));
+        // Each cluster has its own credentials for these.
+        List<String> staff = processes.layout().options().secured
+                ? List.of("--exclude-principals=%s|%s".formatted(User.OPERATOR.login(), User.MONITOR.login()))
+                : List.of();
+        return twinlog(writer, concat(arguments, concat(staff, moreArguments)));
     }
 
     public void awaitPromotable(String cluster) {

@@ -25,6 +25,7 @@ public final class SandboxOptions {
     boolean combined;
     boolean detached;
     boolean fullSpeed;
+    boolean secured;
     final Map<String, String> settings = new TreeMap<>();
     final Map<String, Map<String, String>> clusterSettings = new TreeMap<>();
     final Map<String, String> agentSettings = new TreeMap<>();
@@ -101,6 +102,12 @@ public final class SandboxOptions {
     /** Lets the nodes use the JVM's optimizing compiler, as measurements need. It doubles the CPU that starting takes. */
     public SandboxOptions fullSpeed(boolean wanted) {
         fullSpeed = wanted;
+        return this;
+    }
+
+    /** TLS, logins and ACLs everywhere; see {@link Security}. */
+    public SandboxOptions secured() {
+        secured = true;
         return this;
     }
 

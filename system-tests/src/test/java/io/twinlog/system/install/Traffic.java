@@ -45,6 +45,15 @@ record Traffic(Sandbox sandbox) {
         return records;
     }
 
+    /** Fetches for a while, even from an empty partition. */
+    void firstPoll(String address, String topic) {
+        try (var consumer = new KafkaConsumer<>(
+                sandbox.clientSettings(address), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            consumer.poll(Duration.ofSeconds(30));
+        }
+    }
+
     List<String> values(String address, String topic) {
         return read(address, topic).stream().map(ConsumerRecord::value).toList();
     }

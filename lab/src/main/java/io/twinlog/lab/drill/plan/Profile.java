@@ -17,6 +17,7 @@ public record Profile(
         int controllers,
         String heap,
         boolean fullSpeed,
+        boolean secured,
         int rttMs,
         int internalPartitions,
         int partitions,

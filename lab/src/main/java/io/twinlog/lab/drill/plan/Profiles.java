@@ -113,6 +113,7 @@ public final class Profiles {
                 number("controllers"),
                 word("heap"),
                 flag("full_speed"),
+                flag("secured"),
                 number("rtt_ms"),
                 number("internal_partitions"),
                 number("partitions"),

@@ -4,6 +4,7 @@ brokers = 3
 controllers = 1
 heap = 768m
 full_speed = false
+secured = false
 rtt_ms = 0
 internal_partitions = 6
 partitions = 120
