@@ -51,6 +51,8 @@ considered and not built: at Kestrel's 33 records a second a partition, a poll b
 - False alarm: a failover listed an aborted transaction from offset 93, where the checker expected 161. An unclean election
   earlier in the run had hit that producer, and the broker counted both as one open transaction. The checker now accepts an
   earlier offset of the same producer, only near an unclean election.
+- False alarm, with short retention: the lost region's read-committed reader had seen a commit that the failover undid
+  below the cut, and nothing makes a reader go back over that. Its readings now count only where the survivor's agree.
 - Two figures were wrong at first. The write gap took in an idle partition's silence before the probes began (27.8 s), and
   lag took in the time in which there was no standby.
 

@@ -18,9 +18,9 @@ record CopyCheck(Evidence evidence) implements Check {
         requireFullyRead(partition, writer);
         if (evidence.timeline().bothRunning()) {
             requireFullyRead(partition, writer.other());
-            requireEqual(partition, partition.log, partition.finalReader(writer.other(), false));
+            requireEqual(partition, writer.other(), false);
             if (partition.transactional) {
-                requireEqual(partition, partition.visible, partition.finalReader(writer.other(), true));
+                requireEqual(partition, writer.other(), true);
             }
         }
         partition.reads.forEach((reader, reads) -> {
@@ -50,8 +50,10 @@ record CopyCheck(Evidence evidence) implements Check {
         return stop != null && stop.position() >= stop.logEnd();
     }
 
-    private static void requireEqual(PartitionHistory partition, Log original, Client copyReader) {
-        Log copy = new Log(partition.readsOf(copyReader));
+    private static void requireEqual(PartitionHistory partition, Site standby, boolean committed) {
+        Log original = committed ? partition.visible : partition.log;
+        Log copy = partition.finalLog(standby, committed);
+        Client copyReader = partition.finalReader(standby, committed);
         Stopped stop = partition.stops.get(copyReader);
         long end = stop == null ? 0 : Math.min(stop.position(), stop.logEnd());
         Stream.concat(

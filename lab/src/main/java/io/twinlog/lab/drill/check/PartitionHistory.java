@@ -49,8 +49,8 @@ final class PartitionHistory {
             }
         }
         Site writer = evidence.timeline().lastWriter();
-        this.log = new Log(readsOf(finalReader(writer, false)));
-        this.visible = transactional ? new Log(readsOf(finalReader(writer, true))) : log;
+        this.log = finalLog(writer, false);
+        this.visible = transactional ? finalLog(writer, true) : log;
     }
 
     /** Where retention is short nothing is left to scan, and the watchers' records stand in. */
@@ -59,6 +59,19 @@ final class PartitionHistory {
             return (committed ? Role.COMMITTED_WATCHER : Role.WATCHER).at(site);
         }
         return (committed ? Role.COMMITTED_SCANNER : Role.SCANNER).at(site);
+    }
+
+    Log finalLog(Site site, boolean committed) {
+        List<Read> seen = readsOf(finalReader(site, committed));
+        if (!committed || !evidence.layout().profile().shortRetention()) {
+            return new Log(seen);
+        }
+        // A lost region's watcher is never told that a commit which it saw below the cut was undone.
+        Log other = new Log(readsOf(finalReader(site.other(), true)));
+        return new Log(seen.stream()
+                .filter(read -> other.holds(read)
+                        || evidence.excuses().failoversSeenBy(read).findAny().isEmpty())
+                .toList());
     }
 
     List<Read> readsOf(Client reader) {

@@ -178,6 +178,20 @@ class CheckerTest {
     }
 
     @Test
+    void withShortRetentionAllowsOnlyTheLostRegionToHaveSeenAnUndoneCommit() throws IOException {
+        story.events.replaceAll(event -> event instanceof Ended end && end.transaction() == Story.OPEN
+                ? new Ended(Story.OPEN, 2, Outcome.COMMITTED, us(38), us(39), us(39))
+                : event);
+        story.events.add(read(Role.COMMITTED_WATCHER.at(Site.EAST), story.stored(DEBITS, 2), 39));
+        story.shortenRetention();
+        assertThat(story.check().violations()).isEmpty();
+
+        story.events.add(read(Role.COMMITTED_WATCHER.at(Site.WEST), story.stored(DEBITS, 2), 39));
+        story.shortenRetention();
+        assertBroken(Rule.TRANSACTION_WHOLE, "transactor-0#2");
+    }
+
+    @Test
     void p5CatchesAHangingTransaction() throws IOException {
         story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(Site.WEST), 2, 5));
         assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 2");

@@ -23,6 +23,7 @@ import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,13 +56,15 @@ final class Story implements Recording {
     private static final long LATER = TRANSACTOR.id(3);
     private static final Client PIPELINE = new Client(Role.PIPELINE, 0);
 
-    final Layout layout = new Layout(Profiles.parse("""
+    private static final String PROFILE = """
       partitions = 6
       topics = 6
       groups = 3
       stock_groups = 3
       open_transactions = 1
-      """));
+      """;
+
+    Layout layout = new Layout(Profiles.parse(PROFILE));
     final List<Event> events = new ArrayList<>();
     final Map<Integer, Long> cuts = new HashMap<>();
     final Map<Integer, Set<Long>> aborted = new HashMap<>(Map.of(DEBITS, Set.of(2L), CREDITS, Set.of(2L)));
@@ -177,6 +180,36 @@ final class Story implements Recording {
                 && read.partition() == partition
                 && read.offset() == offset
                 && readers.test(read.reader()));
+    }
+
+    /** Makes the scans into what watchers saw during a run that kept nothing to scan. */
+    void shortenRetention() {
+        layout = new Layout(Profiles.parse(PROFILE + "retention_s = 60"));
+        events.replaceAll(event -> {
+            if (event instanceof Read r) {
+                return new Read(
+                        r.partition(),
+                        watcher(r.reader()),
+                        r.offset(),
+                        r.leaderEpoch(),
+                        r.id(),
+                        r.transaction(),
+                        r.source(),
+                        r.atUs());
+            }
+            return event instanceof Stopped s
+                    ? new Stopped(s.partition(), watcher(s.reader()), s.position(), s.logEnd())
+                    : event;
+        });
+        events.sort(Comparator.comparingLong(event -> event instanceof Read read ? read.atUs() : 0));
+    }
+
+    private static Client watcher(Client reader) {
+        return switch (reader.role()) {
+            case SCANNER -> new Client(Role.WATCHER, reader.index());
+            case COMMITTED_SCANNER -> new Client(Role.COMMITTED_WATCHER, reader.index());
+            default -> reader;
+        };
     }
 
     Verdict check() throws IOException {
