@@ -4,10 +4,10 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.broker.Health;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
-import io.twinlog.core.call.Operator;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -29,9 +29,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Prints what the recovery point costs and what it keeps. It runs only when named: {@code -Dit.test=PointBenchmark}. */
 class PointBenchmark {
-    private static final int PRODUCERS = 40;
+    private static final int PRODUCERS = 10;
     private static final int PARTITIONS = 48;
-    private static final Duration WARM_UP = Duration.ofSeconds(20);
+    /** Compiling the brokers takes half a core each for about this long. */
+    private static final Duration WARM_UP = Duration.ofSeconds(120);
+
     private static final Duration WINDOW = Duration.ofSeconds(20);
 
     @Test
@@ -86,18 +88,19 @@ class PointBenchmark {
         Crash.createTopic(sandbox, EAST, new NewTopic("transfers", PARTITIONS, (short) 3));
         try (Transfers transfers = new Transfers(sandbox, EAST, "transfers", PARTITIONS, PRODUCERS);
                 Connections connections = new Connections(Dialer.of(Map::of))) {
+            // Only the driver is asked, since a full status would load every broker of both clusters.
             ClusterClient standby = new ClusterClient(
-                    connections, List.of(sandbox.west().direct().split(",")), null);
+                    connections, List.of(sandbox.west().brokers().get(0).address(Node.DIRECT)), null);
             Thread.sleep(WARM_UP.toMillis());
             for (Duration pause : List.of(Duration.ofMillis(200), Duration.ZERO)) {
                 transfers.pace(pause);
                 Thread.sleep(2_000);
                 transfers.takeTimings();
                 List<Map<String, Long>> figures = new ArrayList<>();
-                for (long end = System.nanoTime() + WINDOW.toNanos(); end - System.nanoTime() > 0; Thread.sleep(37)) {
+                for (long end = System.nanoTime() + WINDOW.toNanos(); end - System.nanoTime() > 0; Thread.sleep(87)) {
                     if (linked) {
-                        figures.add(
-                                standby.call(new Operator.Status(null), WINDOW).figures());
+                        figures.add(standby.call(new Health.ReportHealth(Sandbox.LINK), WINDOW)
+                                .figures());
                     }
                 }
                 List<Transfers.Timing> timings = transfers.takeTimings();

@@ -12,7 +12,6 @@ import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Positions;
-import io.twinlog.core.point.HoldBudget;
 import io.twinlog.core.point.Layout;
 import io.twinlog.core.point.PointCalls.TakePoint;
 import io.twinlog.core.point.PointDelta;
@@ -33,8 +32,6 @@ final class WriterPoints {
     /** Each completes once this broker's metadata has reached its offset. */
     private final Map<CompletableFuture<LinkView>, Long> catchingUp = new ConcurrentHashMap<>();
 
-    private final Map<String, HoldBudget> budgets = new ConcurrentHashMap<>();
-
     WriterPoints(Broker broker) {
         this.broker = broker;
         broker.calls().serveOnDriverAsync(TakePoint.class, Access.NODE, (call, caller) -> take(call));
@@ -42,7 +39,7 @@ final class WriterPoints {
     }
 
     void onMetadata(LinkView view) {
-        budgets.keySet().removeIf(name -> view.link(name) == null);
+
         catchingUp.forEach((waiter, offset) -> {
             if (view.image().offset() >= offset) {
                 waiter.complete(view);
@@ -87,11 +84,6 @@ final class WriterPoints {
         @Override
         public long nanos() {
             return System.nanoTime();
-        }
-
-        @Override
-        public HoldBudget budget() {
-            return budgets.computeIfAbsent(link.name(), name -> new HoldBudget());
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.twinlog.core.point;
 
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,16 +51,8 @@ final class Findings {
         }
     }
 
-    /** A whole point cannot leave any commit out. */
-    void requireNoneStuckIfWhole() {
-        if (whole && !stuck.isEmpty()) {
-            throw new NoAnswer("the commit of producer " + stuck.get(0).producerId() + " to "
-                    + String.join(", ", new TreeSet<>(stuck.get(0).partitions().keySet())) + " cannot finish");
-        }
-    }
-
     Duration patience() {
-        return whole ? Patience.MOST : Duration.ofMillis(patienceMs);
+        return Duration.ofMillis(patienceMs);
     }
 
     /** False if some could not be told. */
@@ -86,6 +76,10 @@ final class Findings {
     }
 
     PointDelta delta(Layout layout, Set<PartitionId> gone, long heldMs) {
+        if (whole) {
+            Bundle all = new Bundle(Set.copyOf(layout.all()), Positions.NONE, hasStuck());
+            return new PointDelta(new Marks(required), Marks.NONE, List.of(all), true, gone, heldMs);
+        }
         List<Bundle> each = new ArrayList<>();
         completed.forEach(commit -> addBundle(each, layout, commit, false));
         stuck.forEach(commit -> addBundle(each, layout, commit, true));
@@ -106,7 +100,7 @@ final class Findings {
                         .stream()
                         .map(Bundle::union)
                         .toList();
-        return new PointDelta(new Marks(required), new Marks(optional), whole ? null : bundles, gone, heldMs);
+        return new PointDelta(new Marks(required), new Marks(optional), bundles, false, gone, heldMs);
     }
 
     private static void addBundle(List<Bundle> bundles, Layout layout, Commit commit, boolean stuck) {

@@ -45,14 +45,6 @@ final class PendingBundle {
         return pending;
     }
 
-    static PendingBundle whole(Map<PartitionId, Mark> marks, long sinceNanos) {
-        PendingBundle pending = new PendingBundle(sinceNanos);
-        marks.forEach(pending::mark);
-        pending.hasCommits = true;
-        pending.whole = true;
-        return pending;
-    }
-
     /** @param logsBefore the marks of the coordinators' logs in the round before */
     static PendingBundle of(
             Bundle bundle, Map<PartitionId, Mark> marks, Map<PartitionId, Mark> logsBefore, long sinceNanos) {
@@ -72,8 +64,11 @@ final class PendingBundle {
         return pending;
     }
 
-    /** Unites those that overlap. The list is in the order of the rounds. */
+    /** Unites those that overlap, and a whole point overlaps all. The list is in the order of the rounds. */
     static List<PendingBundle> merge(List<PendingBundle> bundles) {
+        if (bundles.stream().anyMatch(bundle -> bundle.whole)) {
+            return new ArrayList<>(List.of(unite(bundles)));
+        }
         return Overlaps.group(bundles, bundle -> bundle.members, bundle -> bundle.reads, bundle -> bundle.hasCommits)
                 .stream()
                 .map(PendingBundle::unite)

@@ -71,7 +71,9 @@ final class PendingPoints {
         long sinceNanos = askedAtNanos;
         askedAtNanos = nowAskedAtNanos;
         List<PendingBundle> fresh = delta.provesNothing() ? new ArrayList<>() : takeOpen();
-        if (points.size() < MAX_POINTS && !(delta.provesNothing() && !points.isEmpty())) {
+        // A whole point that is still open takes in the rounds that follow, until one closes it.
+        boolean joinsLast = delta.provesNothing() || fresh.stream().anyMatch(bundle -> bundle.whole);
+        if (points.isEmpty() || (points.size() < MAX_POINTS && !joinsLast)) {
             points.addLast(new Point(askedAtNanos));
         }
         Point point = points.getLast();
@@ -80,11 +82,12 @@ final class PendingPoints {
         delta.optional()
                 .byPartition()
                 .forEach((partition, mark) -> fresh.add(PendingBundle.optional(partition, mark, sinceNanos)));
-        List<Bundle> bundles = delta.bundles();
-        if (bundles == null) {
-            fresh.add(PendingBundle.whole(required, sinceNanos));
-        } else {
-            bundles.forEach(bundle -> fresh.add(PendingBundle.of(bundle, required, logs, sinceNanos)));
+        for (Bundle bundle : delta.bundles()) {
+            PendingBundle pending = PendingBundle.of(bundle, required, logs, sinceNanos);
+            pending.whole = delta.whole();
+            fresh.add(pending);
+        }
+        if (!delta.whole()) {
             append(
                     point.logs,
                     required.entrySet().stream()

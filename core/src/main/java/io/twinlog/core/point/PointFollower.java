@@ -36,11 +36,12 @@ public final class PointFollower {
 
     private static final Duration MOST_ROUND_LIMIT = Duration.ofSeconds(12);
 
+    private static final Duration MOST_RETRY = Duration.ofSeconds(2);
     private static final Duration FIRST_POINT_RETRY = Duration.ofMillis(50);
     private static final Duration ADOPTION_LIMIT = Duration.ofSeconds(3);
 
     /** Commits run free for at least this many times as long as they were held. */
-    private static final int FREE_PER_HELD = 2;
+    private static final int FREE_PER_HELD = 4;
 
     /**
      * @param age of the oldest commit that a failover would not keep, at most; null if that is not known
@@ -180,7 +181,11 @@ public final class PointFollower {
                                 refreshedAtNanos = refresh ? now : refreshedAtNanos;
                                 take(delta, now);
                             } else {
-                                standby.loop().schedule(hasBase ? INTERVAL : FIRST_POINT_RETRY, this::ask);
+                                // It may have held commits for as long as it took.
+                                standby.loop()
+                                        .schedule(
+                                                between(hasBase ? INTERVAL : FIRST_POINT_RETRY, lastRound, MOST_RETRY),
+                                                this::ask);
                             }
                         },
                         standby.loop());

@@ -59,9 +59,6 @@ public final class Round {
 
         long nanos();
 
-        /** The same for each round of a link. */
-        HoldBudget budget();
-
         Layout layout();
 
         /** A layout that reflects all that the controller had decided when this was called. */
@@ -93,11 +90,10 @@ public final class Round {
     /** Fails with {@link NoAnswer}, naming the cause, if the round has to be dropped. */
     public static CompletableFuture<PointDelta> take(Writer writer, LinkVersion link, UUID id, TakePoint ask) {
         Round round = new Round(writer, link, id, ask.since(), false);
-        writer.budget().requireRested(writer.nanos());
+
         return round.noteOptional(ask.sweep() ? round.layout.all() : ask.also())
                 .thenCompose(noted -> round.survey())
-                .thenCompose(surveyed -> round.complete(ask))
-                .whenComplete((delta, failure) -> round.account(failure));
+                .thenCompose(surveyed -> round.complete(ask));
     }
 
     /** A whole point at the end of every log. Markers then wait until the link changes. */
@@ -125,14 +121,6 @@ public final class Round {
                         link,
                         id,
                         new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
-    }
-
-    private void account(@Nullable Throwable failure) {
-        if (failure == null) {
-            writer.budget().succeeded();
-        } else if (heldNanos > 0) {
-            writer.budget().failed(heldNanos, writer.nanos(), Futures.message(failure));
-        }
     }
 
     /** The confirmed layout; empty if the inputs cannot be told, and the point has to be whole. */
@@ -200,14 +188,13 @@ public final class Round {
     }
 
     private CompletableFuture<Void> holdAndNote() {
-        Duration patience = found.patience();
+        Duration patience = last ? Patience.MOST : found.patience();
         Duration limit = Patience.holdLimit(patience);
         return done().thenCompose(begun -> ask(
                         coordinators(found.required),
                         logs -> new HoldCommits(link, id, logs, patience.toMillis(), last),
                         limit))
                 .thenAccept(found::addCommits)
-                .thenRun(found::requireNoneStuckIfWhole)
                 .thenCompose(held -> note(toNote(layout), limit, found.required));
     }
 
@@ -253,7 +240,7 @@ public final class Round {
 
     /** Whether the round is worth nothing without this mark. Without another, only the commits that wrote it wait. */
     private boolean isVital(PartitionId partition) {
-        return found.isWhole() || Layout.isLog(partition);
+        return last || Layout.isLog(partition);
     }
 
     /** The transaction logs are left out, since their coordinators mark them. The final point marks their end. */

@@ -47,7 +47,9 @@ class PendingPointsTest {
         assertThat(pending.takeUsable().marks()).isEmpty();
 
         pending.add(
-                new PointDelta(Marks.NONE, new Marks(Map.of(input, new Mark(100, 1, 0))), List.of(), Set.of(), 0), 2);
+                new PointDelta(
+                        Marks.NONE, new Marks(Map.of(input, new Mark(100, 1, 0))), List.of(), false, Set.of(), 0),
+                2);
         replicate(target -> target.position().offset() <= 100);
 
         assertThat(pending.takeUsable().marks()).containsKey(DATA);
@@ -60,7 +62,7 @@ class PendingPointsTest {
         replicate(target -> true);
         assertThat(pending.takeUsable().marks()).doesNotContainKey(DATA);
 
-        pending.add(new PointDelta(Marks.NONE, Marks.NONE, List.of(), Set.of(deleted), 0), 2);
+        pending.add(new PointDelta(Marks.NONE, Marks.NONE, List.of(), false, Set.of(deleted), 0), 2);
 
         assertThat(pending.takeUsable().marks()).containsKey(DATA);
     }
@@ -68,7 +70,7 @@ class PendingPointsTest {
     private void add(int round, Bundle bundle, Map<PartitionId, Mark> marks) {
         Map<PartitionId, Mark> required = new HashMap<>(marks);
         required.put(LOG, new Mark(round, 2, round));
-        pending.add(new PointDelta(new Marks(required), Marks.NONE, List.of(bundle), Set.of(), 0), round);
+        pending.add(new PointDelta(new Marks(required), Marks.NONE, List.of(bundle), false, Set.of(), 0), round);
     }
 
     private void replicate(Predicate<Target> arrived) {

@@ -42,7 +42,7 @@ class PointCallsTest {
                 new TakePoint("main", new UUID(5, 6), 2, MARKS, Set.of(PARTITION), true),
                 new TakePoint("main", new UUID(5, 6), 2, null, Set.of(), false),
                 new TakePoint("main", new UUID(5, 6), 2, Marks.NONE, Set.of(), false),
-                new PointDelta(MARKS, Marks.NONE, List.of(BUNDLE), Set.of(PARTITION), 12),
+                new PointDelta(MARKS, Marks.NONE, List.of(BUNDLE), false, Set.of(PARTITION), 12),
                 PointDelta.whole(MARKS),
                 new HoldCommits(SimWriter.LINK, new UUID(8, 9), led, 700, true),
                 new Commits(MARKS, List.of(commit), List.of(commit), 700, true),

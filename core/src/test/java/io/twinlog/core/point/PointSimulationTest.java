@@ -119,16 +119,17 @@ class PointSimulationTest {
     }
 
     @Test
-    void holdsSeldomWhileNoFirstPointCanBeFound() {
+    void findsAFirstPointThoughSomeLeaderIsAlwaysMissing() {
         Simulation simulation = new Simulation(1, Weakening.NONE);
-        simulation.writer.outputs.forEach(log -> log.writeMs = 2500);
-        simulation.writer.bystander.offline = true;
+        List<SimLog> idle = List.of(simulation.writer.bystander, simulation.writer.input);
 
-        simulation.clock.run(Duration.ofSeconds(120));
+        for (int turn = 0; turn < 4; turn++) {
+            idle.get(turn % 2).offline = true;
+            idle.get((turn + 1) % 2).offline = false;
+            assertThat(simulation.run(Duration.ofSeconds(3))).isEmpty();
+        }
 
-        assertThat(simulation.standby.commits).isZero();
-        assertThat(simulation.writer.holds / simulation.writer.transactionLogs.size())
-                .isBetween(2, 20);
+        assertThat(simulation.survivors()).isNotEmpty();
     }
 
     @Test

@@ -65,7 +65,7 @@ final class SimWriter {
     private final List<MarkerGate<SimTransaction>> gates = new ArrayList<>();
     private final Map<SimLog, SimCoordinator> coordinators = new HashMap<>();
     private final Map<Integer, SimTransaction> active = new TreeMap<>();
-    private final HoldBudget budget = new HoldBudget();
+
     private SimLayout driversLayout;
 
     SimWriter(SimClock clock, Weakening weakening) {
@@ -151,11 +151,6 @@ final class SimWriter {
                     @Override
                     public long nanos() {
                         return clock.nanos();
-                    }
-
-                    @Override
-                    public HoldBudget budget() {
-                        return budget;
                     }
 
                     @Override
