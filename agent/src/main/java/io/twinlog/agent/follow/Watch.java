@@ -29,6 +29,7 @@ final class Watch {
     private final String name;
     private volatile Heard heard;
     private volatile long leaseExpectedNanos = System.nanoTime();
+    private volatile long standbyNanos = System.nanoTime();
     private long routedNanos = System.nanoTime();
     private long askedNanos = System.nanoTime() - STEADY_NANOS;
     private boolean asking;
@@ -67,9 +68,13 @@ final class Watch {
         return heard.isFresh();
     }
 
-    /** A region often loses its line before it dies, and its clients must not forget the standby in between. */
+    /**
+     * A region often loses its line before it dies, and its clients must not forget the standby in between. But they must
+     * forget a region that was failed over: each socket that they still have to it would cost a request timeout.
+     */
     boolean peerIsWorthListing() {
-        return System.nanoTime() - heard.nanos() < LISTED_NANOS;
+        Heard last = heard;
+        return last.isFresh() || (last.nanos() - standbyNanos > 0 && System.nanoTime() - last.nanos() < LISTED_NANOS);
     }
 
     private void tick() {
@@ -79,6 +84,9 @@ final class Watch {
         }
         loop.schedule(TICK, this::tick);
         long now = System.nanoTime();
+        if (!link.phase().writerSide()) {
+            standbyNanos = now;
+        }
         Route route = route(link);
         if (route == Route.HERE || !link.phase().takesWrites()) {
             leaseExpectedNanos = now;
