@@ -232,7 +232,8 @@ class ProducersIT {
 
         assertThat(west.produce(PROBES, PROBER, 0, 1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         assertThat(values(WEST, PROBES)).containsExactly("first");
-        assertThat(Wire.metadata(sandbox.east().clients().split(",")[0], PROBES).brokersById()).containsOnlyKeys(101, 102, 103);
+        assertThat(Wire.metadata(sandbox.east().clients().split(",")[0], PROBES).brokersById())
+                .containsOnlyKeys(101, 102, 103);
         // Even a client that knows only west, and has lost every connection, is shown the way out.
         MetadataResponse wayOut = Wire.metadata(sandbox.west().clients().split(",")[0], PROBES);
         assertThat(wayOut.brokersById()).containsKeys(101, 102, 103);
