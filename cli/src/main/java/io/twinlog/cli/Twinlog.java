@@ -51,6 +51,7 @@ public final class Twinlog {
             CheckKafkaCommand.class,
             DemoCommand.class,
             DrillCommand.class,
+            BenchCommand.class,
             CompletionCommand.class);
 
     private Twinlog() {}

@@ -13,20 +13,29 @@ public final class Await {
 
     /** Returns once the condition holds, or refuses with the given sentence at the limit. */
     public static void until(Duration limit, BooleanSupplier condition, Supplier<String> failure) {
-        if (!within(limit, condition)) {
+        until(limit, POLL, condition, failure);
+    }
+
+    /** The same, with a chosen pause between looks. */
+    public static void until(Duration limit, Duration poll, BooleanSupplier condition, Supplier<String> failure) {
+        if (!within(limit, poll, condition)) {
             throw new Refusal(failure.get());
         }
     }
 
     /** Whether the condition came to hold before the limit. */
     public static boolean within(Duration limit, BooleanSupplier condition) {
+        return within(limit, POLL, condition);
+    }
+
+    private static boolean within(Duration limit, Duration poll, BooleanSupplier condition) {
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - startNanos > limit.toNanos()) {
                 return false;
             }
             try {
-                Thread.sleep(POLL.toMillis());
+                Thread.sleep(poll.toMillis());
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new Refusal("The wait was interrupted; run the command again.");

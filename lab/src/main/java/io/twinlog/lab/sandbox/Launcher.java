@@ -147,6 +147,16 @@ final class Launcher {
         return settings;
     }
 
+    void launchProgram(JavaProcess program, List<String> jvmArguments, Map<String, String> settings) {
+        List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
+        arguments.add("-Dlog4j2.configurationFile=" + logging());
+        arguments.addAll(options.jvmOptions);
+        arguments.addAll(jvmArguments);
+        arguments.add(Disk.writeSettings(program.dir().resolve("settings.properties"), settings)
+                .toString());
+        program.launch(arguments, false);
+    }
+
     private void formatController(Node node, Cluster cluster) {
         List<String> command = new ArrayList<>(List.of(JavaProcess.java()));
         command.addAll(SHORT_LIVED);

@@ -11,6 +11,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Finds, starts and ends the processes of one sandbox. */
@@ -19,6 +21,7 @@ final class Processes {
     private final Launcher launcher;
     private final JavaProcess relayProcess;
     private final JavaProcess witness;
+    private final Map<String, JavaProcess> programs = new ConcurrentHashMap<>();
     private volatile Layout layout;
     private volatile boolean killAtExit;
 
@@ -63,13 +66,18 @@ final class Processes {
     }
 
     List<JavaProcess> of(String target) {
+        JavaProcess program = programs.get(target);
+        if (program != null) {
+            return List.of(program);
+        }
         return target.equals(WITNESS)
                 ? List.of(witness)
                 : nodes(target).stream().map(Node::process).toList();
     }
 
     List<JavaProcess> all() {
-        return Stream.concat(allNodes().map(Node::process), Stream.of(witness, relayProcess))
+        return Stream.of(allNodes().map(Node::process), programs.values().stream(), Stream.of(witness, relayProcess))
+                .flatMap(some -> some)
                 .toList();
     }
 
@@ -134,6 +142,13 @@ final class Processes {
         launcher.configure(broker, grown);
         wire(broker);
         return broker;
+    }
+
+    String addProgram(String name, List<String> jvmArguments, Map<String, String> settings) {
+        JavaProcess program = new JavaProcess(name, dir.resolve(name), 0);
+        programs.put(name, program);
+        launcher.launchProgram(program, jvmArguments, settings);
+        return name;
     }
 
     void roundTrip(String site, String otherSite, Duration roundTrip) {

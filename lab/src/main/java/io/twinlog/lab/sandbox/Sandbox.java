@@ -263,6 +263,15 @@ public final class Sandbox implements AutoCloseable {
         return broker;
     }
 
+    /**
+     * Starts another Java program at a site. Its one argument is a file with the settings. It ends with the sandbox.
+     *
+     * @return its name as a target
+     */
+    public String addProgram(String site, String name, List<String> jvmArguments, Map<String, String> settings) {
+        return processes.addProgram(site(site) + "/" + name, jvmArguments, settings);
+    }
+
     /** Chooses whether the target's nodes load the agent from their next start on. */
     public void useAgent(String target, boolean agent) {
         for (Node node : processes.nodes(target)) {

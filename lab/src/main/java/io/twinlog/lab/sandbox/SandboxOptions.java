@@ -153,7 +153,7 @@ public final class SandboxOptions {
         return this;
     }
 
-    /** An option for the JVM of every broker and controller. */
+    /** An option for the JVM of every broker, controller and added program. */
     public SandboxOptions jvmOption(String option) {
         jvmOptions.add(option);
         return this;

@@ -1,0 +1,90 @@
+package io.twinlog.lab.bench;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+
+/**
+ * Twinlog beside MirrorMaker 2 and stock Kafka. Each contender has a pair of clusters of its own. All start and warm up
+ * together on the same records, and are then measured in turn while the others idle.
+ */
+public final class Bench {
+    private static final int PORTS_A_PAIR = 100;
+
+    private final Plan plan;
+    private final Path dir;
+    private final int basePort;
+    private final Consumer<String> narrator;
+    private final Map<Contender, Pair> pairs = new ConcurrentSkipListMap<>();
+
+    /** @param basePort 0 for any free ports */
+    public Bench(Plan plan, Path dir, int basePort, Consumer<String> narrator) {
+        this.plan = plan;
+        this.dir = dir;
+        this.basePort = basePort;
+        this.narrator = narrator;
+    }
+
+    /** Leaves the clusters' files only if it fails. */
+    public Comparison run() {
+        try {
+            start();
+            narrator.accept("Warming up");
+            Threads.each(pairs.values(), Pair::warmUp);
+            measure();
+            Threads.each(mirrored(), Pair::consume);
+            narrator.accept("Checking every record of every copy");
+            Threads.each(mirrored(), Pair::checkCopy);
+            narrator.accept("Killing the writers");
+            Threads.each(mirrored(), pair -> pair.figures.groups().addAll(pair.failOver()));
+        } finally {
+            Threads.each(pairs.values(), Pair::close);
+        }
+        Map<Contender, Figures> figures = new EnumMap<>(Contender.class);
+        pairs.forEach((contender, pair) -> figures.put(contender, pair.figures));
+        Threads.each(pairs.values(), Pair::delete);
+        return Comparison.of(figures);
+    }
+
+    private void start() {
+        narrator.accept("Starting four pairs of clusters in " + dir);
+        Data data = new Data(Pair.partitions(plan.partitions()));
+        Threads.each(List.of(Contender.values()), contender -> {
+            int port = basePort == 0 ? 0 : basePort + contender.ordinal() * PORTS_A_PAIR;
+            Pair pair = new Pair(contender, plan, data, dir.resolve(contender.toString()), port);
+            pairs.put(contender, pair);
+            pair.connect();
+        });
+    }
+
+    private void measure() {
+        for (int round = 1; round <= plan.rounds(); round++) {
+            narrator.accept("Steady traffic, round " + round);
+            inTurn(round).forEach(pair -> pair.figures.steady().add(pair.steady()));
+        }
+        narrator.accept("Lag");
+        mirrored().forEach(pair -> pair.figures.lag().add(pair.lag()));
+        for (int round = 1; round <= plan.rounds(); round++) {
+            narrator.accept("Catch-up, round " + round);
+            inTurn(round).stream()
+                    .filter(Pair::mirrors)
+                    .forEach(pair -> pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add));
+        }
+    }
+
+    /** Each round begins with another contender. */
+    private List<Pair> inTurn(int round) {
+        List<Pair> order = new ArrayList<>(pairs.values());
+        Collections.rotate(order, round);
+        return order;
+    }
+
+    private List<Pair> mirrored() {
+        return pairs.values().stream().filter(Pair::mirrors).toList();
+    }
+}

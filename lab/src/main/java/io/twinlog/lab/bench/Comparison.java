@@ -1,0 +1,93 @@
+package io.twinlog.lab.bench;
+
+import static io.twinlog.lab.bench.Contender.MM2;
+import static io.twinlog.lab.bench.Contender.MM2_BATCHED;
+import static io.twinlog.lab.bench.Contender.STOCK;
+import static io.twinlog.lab.bench.Contender.TWINLOG;
+import static java.util.stream.Collectors.joining;
+
+import io.twinlog.lab.bench.Figures.CatchUp;
+import io.twinlog.lab.bench.Figures.Steady;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** The outcome of a benchmark. Ratios are Twinlog's median over the other's. */
+public record Comparison(Map<Contender, Figures> contenders, Map<String, Double> ratios) {
+    /** Catch-up is set against whichever setting of MirrorMaker did better. */
+    static Comparison of(Map<Contender, Figures> all) {
+        ToDoubleFunction<Contender> speed = medians(all, Figures::catchUp, CatchUp::mbS);
+        ToDoubleFunction<Contender> cost =
+                medians(all, Figures::catchUp, round -> round.secondsPerGb().total());
+        ToDoubleFunction<Contender> cores =
+                medians(all, Figures::steady, round -> round.cores().total());
+        ToDoubleFunction<Contender> added = one -> cores.applyAsDouble(one) - cores.applyAsDouble(STOCK);
+        ToDoubleFunction<Contender> p99 = medians(all, Figures::steady, Steady::produceP99Ms);
+        Map<String, Double> ratios = new LinkedHashMap<>();
+        ratios.put("catch_up_ratio", Math.min(over(speed, MM2), over(speed, MM2_BATCHED)));
+        ratios.put("catch_up_cpu_ratio", Math.max(over(cost, MM2), over(cost, MM2_BATCHED)));
+        ratios.put("steady_cpu_ratio", over(added, MM2));
+        ratios.put("steady_cpu_ratio_batched", over(added, MM2_BATCHED));
+        ratios.put("produce_p99_ratio", over(p99, STOCK));
+        return new Comparison(all, ratios);
+    }
+
+    /** Every round, and then the ratios. */
+    public String text() {
+        List<String> lines = new ArrayList<>();
+        table(lines, "Steady cores, writer+standby+mirror", Figures::steady, round -> text(round.cores()));
+        table(
+                lines,
+                "Produce ms, p50/p99",
+                Figures::steady,
+                round -> "%.1f/%.1f".formatted(round.produceP50Ms(), round.produceP99Ms()));
+        table(
+                lines,
+                "Lag ms, p50/p99/worst partition's p99",
+                Figures::lag,
+                lag -> "%.0f/%.0f/%.0f".formatted(lag.p50Ms(), lag.p99Ms(), lag.worstPartitionP99Ms()));
+        table(
+                lines,
+                "Catch-up MB/s (ms to the first record)",
+                Figures::catchUp,
+                round -> "%.0f (%.0f)".formatted(round.mbS(), round.firstRecordMs()));
+        table(lines, "Catch-up CPU s/GB, writer+standby+mirror", Figures::catchUp, round -> text(round.secondsPerGb()));
+        table(
+                lines,
+                "Records re-read/skipped after a failover, by a group so far behind",
+                Figures::groups,
+                group -> "%d s: %d/%d".formatted(group.secondsBehind(), group.reread(), group.skipped()));
+        ratios.forEach((name, ratio) -> lines.add("%-25s %.2f".formatted(name, ratio)));
+        return String.join("\n", lines);
+    }
+
+    private <T> void table(
+            List<String> lines, String title, Function<Figures, List<T>> rounds, Function<T, String> cell) {
+        lines.add(title);
+        contenders.forEach((contender, figures) -> {
+            if (!rounds.apply(figures).isEmpty()) {
+                lines.add("  %-12s %s"
+                        .formatted(
+                                contender,
+                                rounds.apply(figures).stream().map(cell).collect(joining("  "))));
+            }
+        });
+    }
+
+    private static String text(Cpu cpu) {
+        return "%.2f+%.2f+%.2f".formatted(cpu.writer(), cpu.standby(), cpu.mirror());
+    }
+
+    private static <T> ToDoubleFunction<Contender> medians(
+            Map<Contender, Figures> all, Function<Figures, List<T>> rounds, ToDoubleFunction<T> figure) {
+        return contender -> Figures.median(rounds.apply(Objects.requireNonNull(all.get(contender))), figure);
+    }
+
+    private static double over(ToDoubleFunction<Contender> figure, Contender other) {
+        return figure.applyAsDouble(TWINLOG) / figure.applyAsDouble(other);
+    }
+}

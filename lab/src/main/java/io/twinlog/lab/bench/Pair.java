@@ -1,0 +1,253 @@
+package io.twinlog.lab.bench;
+
+import static io.twinlog.lab.bench.Figures.percentileMs;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.lab.bench.Figures.CatchUp;
+import io.twinlog.lab.bench.Figures.Lag;
+import io.twinlog.lab.bench.Figures.Resumption;
+import io.twinlog.lab.bench.Figures.Steady;
+import io.twinlog.lab.bench.Producers.Sent;
+import io.twinlog.lab.bench.Site.Digest;
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** One contender's two clusters and clients, and the measurements that are made on them. */
+final class Pair implements AutoCloseable {
+    static final int TOPICS = 6;
+    private static final Duration COPY_LIMIT = Duration.ofMinutes(3);
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    /** Longer than a fetch waits, so that no fetch from before a hold brings part of the backlog. */
+    private static final Duration QUIET = Duration.ofMillis(600);
+
+    /** The first second of traffic after a pause is not measured. */
+    private static final int LEAD_IN_S = 1;
+
+    final Contender contender;
+    final Figures figures = new Figures();
+
+    private final Plan plan;
+    private final Sandbox sandbox;
+    private final Site writer;
+    private final Site standby;
+    private final Producers producers;
+    private final Groups groups;
+    private @Nullable Mirror mirror;
+
+    Pair(Contender contender, Plan plan, Data data, Path dir, int basePort) {
+        this.contender = contender;
+        this.plan = plan;
+        sandbox = Sandbox.up(dir, options(contender, plan, basePort));
+        writer = new Site(sandbox.clientSettings(sandbox.east().direct()), data.partitions());
+        standby = new Site(sandbox.clientSettings(sandbox.west().direct()), data.partitions());
+        String applications = contender == Contender.TWINLOG
+                ? sandbox.east().clients()
+                : sandbox.east().direct();
+        producers = new Producers(sandbox.clientSettings(applications), data);
+        groups = new Groups(writer, standby);
+    }
+
+    /** Neighbours in the list, and so the hottest partitions, are in different topics. */
+    static List<TopicPartition> partitions(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> new TopicPartition("bench-" + i % TOPICS, i / TOPICS))
+                .toList();
+    }
+
+    private static SandboxOptions options(Contender contender, Plan plan, int basePort) {
+        SandboxOptions options = new SandboxOptions()
+                .withoutLink()
+                .fullSpeed(true)
+                .heap("2g")
+                .rttMs(plan.rttMs())
+                .jvmOption("-Xms1g")
+                .jvmOption("-XX:CICompilerCount=4")
+                .setting("num.network.threads", "3")
+                .setting("num.io.threads", "8");
+        plan.jvmOptions().forEach(options::jvmOption);
+        if (basePort != 0) {
+            options.basePort(basePort);
+        }
+        return contender == Contender.TWINLOG ? options : options.withoutAgent();
+    }
+
+    /** Creates the topics and groups, and starts the mirror. */
+    void connect() {
+        writer.createTopics();
+        if (contender != Contender.TWINLOG) {
+            standby.createTopics();
+        }
+        producers.burst(plan.recordsPerS());
+        groups.create();
+        mirror = switch (contender) {
+            case STOCK -> null;
+            case TWINLOG -> new TwinlogMirror(sandbox);
+            case MM2, MM2_BATCHED ->
+                new MirrorMaker(sandbox, plan.mirrorMakerLibs(), contender == Contender.MM2_BATCHED);
+        };
+        awaitCopied();
+    }
+
+    boolean mirrors() {
+        return mirror != null;
+    }
+
+    /** Runs both kinds of traffic. The stock pair's writer gets the same records as the others. */
+    void warmUp() {
+        int turns = 3;
+        for (int i = 0; i < turns; i++) {
+            catchUp(Math.max(1, plan.backlogMb() / 2));
+            producers.steady(plan.recordsPerS(), Math.max(1, plan.warmUpSeconds() / turns));
+            awaitCopied();
+        }
+    }
+
+    /** No consumer runs meanwhile. */
+    Steady steady() {
+        CompletableFuture<Sent> sending =
+                Threads.start(() -> producers.steady(plan.recordsPerS(), LEAD_IN_S + plan.seconds()));
+        Threads.sleep(Duration.ofSeconds(LEAD_IN_S));
+        Cpu before = cpu();
+        long startNanos = System.nanoTime();
+        Sent sent = Futures.await(sending);
+        Cpu cores = cpu().since(before, (System.nanoTime() - startNanos) / 1e9);
+        awaitCopied();
+        long[] nanos = measured(sent)
+                .mapToLong(i -> sent.acknowledgedNanos()[i] - sent.dueNanos(i))
+                .toArray();
+        return new Steady(cores, percentileMs(LongStream.of(nanos), 50), percentileMs(LongStream.of(nanos), 99));
+    }
+
+    Lag lag() {
+        int count = plan.recordsPerS() * (LEAD_IN_S + plan.seconds());
+        long first = producers.sent();
+        long[] readNanos = new long[count];
+        String[] partition = new String[count];
+        Sent sent;
+        try (KafkaConsumer<byte[], byte[]> consumer = standby.consumer(standby.ends())) {
+            CompletableFuture<Sent> sending =
+                    Threads.start(() -> producers.steady(plan.recordsPerS(), LEAD_IN_S + plan.seconds()));
+            Site.read(consumer, count, record -> {
+                int index = (int) (Data.number(record) - first);
+                readNanos[index] = System.nanoTime();
+                partition[index] = record.topic() + "-" + record.partition();
+            });
+            sent = Futures.await(sending);
+        }
+        IntToLongFunction lag = i -> readNanos[i] - sent.acknowledgedNanos()[i];
+        double worst = measured(sent).boxed().collect(groupingBy(i -> partition[i])).values().stream()
+                .mapToDouble(indexes -> percentileMs(indexes.stream().mapToLong(lag::applyAsLong), 99))
+                .max()
+                .orElseThrow();
+        return new Lag(
+                percentileMs(measured(sent).mapToLong(lag), 50),
+                percentileMs(measured(sent).mapToLong(lag), 99),
+                worst);
+    }
+
+    /** Timed from the order to go on until the standby's high watermarks are level. Empty without a mirror. */
+    Optional<CatchUp> catchUp(int megabytes) {
+        Mirror held = mirror;
+        if (held == null) {
+            producers.burst(Plan.records(megabytes));
+            return Optional.empty();
+        }
+        long copied = producers.sent();
+        held.hold();
+        Threads.sleep(QUIET);
+        producers.burst(Plan.records(megabytes));
+        if (standby.records() != copied) {
+            throw new Refusal(
+                    contender + " copied records while it was held, so its catch-up cannot be timed; see its logs.");
+        }
+        Cpu before = cpu();
+        long startNanos = System.nanoTime();
+        held.release();
+        awaitRecords(copied + 1);
+        long firstNanos = System.nanoTime() - startNanos;
+        awaitCopied();
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        return Optional.of(new CatchUp(megabytes / seconds, cpu().since(before, megabytes / 1e3), firstNanos / 1e6));
+    }
+
+    /** Groups commit at several distances behind the traffic. */
+    void consume() {
+        CompletableFuture<Sent> sending = Threads.start(() -> producers.steady(plan.recordsPerS(), Groups.SECONDS));
+        groups.follow();
+        Futures.await(sending);
+        awaitCopied();
+    }
+
+    /** Refuses unless the writer holds all that was sent, and the standby the same records at the same offsets. */
+    void checkCopy() {
+        CompletableFuture<Map<TopicPartition, Digest>> reading = Threads.start(standby::digests);
+        Map<TopicPartition, Digest> written = writer.digests();
+        Map<TopicPartition, Digest> copied = Futures.await(reading);
+        if (written.values().stream().mapToLong(Digest::records).sum() != producers.sent() || !written.equals(copied)) {
+            throw new Refusal("The records of %s differ from those sent, so its figures do not count; see %s."
+                    .formatted(contender, sandbox.dir()));
+        }
+    }
+
+    List<Resumption> failOver() {
+        groups.awaitSettled();
+        sandbox.kill(Sandbox.EAST);
+        Objects.requireNonNull(mirror).failOver();
+        return groups.resumptions();
+    }
+
+    void delete() {
+        close();
+        sandbox.delete();
+    }
+
+    @Override
+    public void close() {
+        producers.close();
+        writer.close();
+        standby.close();
+        if (mirror != null) {
+            mirror.close();
+        }
+        sandbox.down();
+    }
+
+    private IntStream measured(Sent sent) {
+        return IntStream.range(LEAD_IN_S * plan.recordsPerS(), sent.acknowledgedNanos().length);
+    }
+
+    private Cpu cpu() {
+        return Cpu.of(sandbox, mirror == null ? List.of() : mirror.processes());
+    }
+
+    private void awaitCopied() {
+        if (mirrors()) {
+            awaitRecords(producers.sent());
+        }
+    }
+
+    private void awaitRecords(long count) {
+        Await.until(
+                COPY_LIMIT,
+                POLL,
+                () -> standby.records() >= count,
+                () -> "%s did not copy the records in time; see the logs in %s.".formatted(contender, sandbox.dir()));
+    }
+}

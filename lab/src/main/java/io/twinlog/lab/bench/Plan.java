@@ -1,0 +1,50 @@
+package io.twinlog.lab.bench;
+
+import io.twinlog.core.Refusal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a benchmark runs. Megabytes are of records before compression.
+ *
+ * @param rounds how often each figure is measured
+ * @param seconds the length of each measurement under steady traffic
+ * @param mirrorMakerLibs a folder with MirrorMaker 2's jars
+ * @param jvmOptions for every broker, controller and MirrorMaker worker
+ */
+public record Plan(
+        int partitions,
+        int rateMbS,
+        int backlogMb,
+        int rounds,
+        int seconds,
+        int warmUpSeconds,
+        int rttMs,
+        Path mirrorMakerLibs,
+        List<String> jvmOptions) {
+
+    public Plan {
+        if (partitions < Pair.TOPICS || partitions % Pair.TOPICS != 0) {
+            throw new Refusal(
+                    "The partitions are shared among %d topics; give a multiple of that.".formatted(Pair.TOPICS));
+        }
+        if (IntStream.of(rateMbS, backlogMb, rounds, seconds, warmUpSeconds).anyMatch(value -> value < 1)) {
+            throw new Refusal("A rate, size, count or time of the benchmark is below 1; give at least 1.");
+        }
+        if (!Files.isDirectory(mirrorMakerLibs)) {
+            throw new Refusal(
+                    "MirrorMaker 2's jars are not in " + mirrorMakerLibs
+                            + "; run 'mvn -Dquick -f bench/mirrormaker package' in a checkout, or give --mirrormaker with Kafka's libs folder.");
+        }
+    }
+
+    int recordsPerS() {
+        return records(rateMbS);
+    }
+
+    static int records(int megabytes) {
+        return (int) (megabytes * 1_000_000L / Data.MEAN_BYTES);
+    }
+}
