@@ -34,13 +34,14 @@ public final class PointFollower {
     /** A round is given twice what the last one took, within these. */
     private static final Duration LEAST_ROUND_LIMIT = Duration.ofSeconds(3);
 
-    private static final Duration MOST_ROUND_LIMIT = Duration.ofSeconds(12);
+    private static final Duration MOST_ROUND_LIMIT = Duration.ofSeconds(40);
+    private static final Duration MOST_REST = Duration.ofSeconds(8);
 
     private static final Duration MOST_RETRY = Duration.ofSeconds(2);
     private static final Duration FIRST_POINT_RETRY = Duration.ofMillis(50);
     private static final Duration ADOPTION_LIMIT = Duration.ofSeconds(3);
 
-    /** Commits run free for at least this many times as long as they were held. */
+    /** Commits run free for this many times as long as they were held, up to the longest rest. */
     private static final int FREE_PER_HELD = 4;
 
     /**
@@ -196,7 +197,7 @@ public final class PointFollower {
         long steadyHeldMs = Math.min(heldMs, delta.heldMs());
         heldMs = delta.heldMs();
         long dueNanos = askedAtNanos + INTERVAL.toNanos() - standby.loop().nanos();
-        long restNanos = TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * steadyHeldMs);
+        long restNanos = Math.min(MOST_REST.toNanos(), TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * steadyHeldMs));
         standby.loop().schedule(Duration.ofNanos(Math.max(dueNanos, restNanos)), this::ask);
         hasBase = true;
         keeper.add(delta, askedAtNanos);

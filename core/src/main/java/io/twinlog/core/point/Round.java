@@ -188,7 +188,7 @@ public final class Round {
     }
 
     private CompletableFuture<Void> holdAndNote() {
-        Duration patience = last ? Patience.MOST : found.patience();
+        Duration patience = last ? Patience.FOR_STRAGGLERS : found.patience();
         Duration limit = Patience.holdLimit(patience);
         return done().thenCompose(begun -> ask(
                         coordinators(found.required),

@@ -85,7 +85,7 @@ class MarkerGateTest {
     @Test
     void patienceFollowsSlowCommitsButNotStuckOnes() {
         assertThat(patienceAfterAFlightOf(Duration.ofSeconds(1))).isEqualTo(Duration.ofMillis(1500));
-        assertThat(patienceAfterAFlightOf(Duration.ofSeconds(4))).isEqualTo(Patience.MOST);
+        assertThat(patienceAfterAFlightOf(Duration.ofSeconds(4))).isEqualTo(Patience.FOR_STRAGGLERS);
         assertThat(patienceAfterAFlightOf(Duration.ofSeconds(60))).isEqualTo(Patience.LEAST);
     }
 

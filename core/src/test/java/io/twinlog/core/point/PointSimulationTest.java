@@ -133,6 +133,21 @@ class PointSimulationTest {
     }
 
     @Test
+    void findsAFirstPointWhileTheUsualCommitTakesSeconds() {
+        Simulation simulation = new Simulation(1, Weakening.NONE);
+        simulation.writer.mingling = 1;
+        simulation.writer.addProducers(60);
+        simulation.writer.all.forEach(log -> log.writeMs = 6000);
+        simulation.standby.stop();
+        simulation.clock.run(Duration.ofSeconds(60));
+
+        simulation.standby.changeDriver();
+
+        assertThat(simulation.run(Duration.ofSeconds(60))).isEmpty();
+        assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofSeconds(60));
+    }
+
+    @Test
     void holdsAndStoresNothingWhenIdle() {
         Simulation simulation = afterFirstPoint();
         simulation.writer.producing = false;

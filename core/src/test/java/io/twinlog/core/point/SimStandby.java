@@ -59,6 +59,10 @@ final class SimStandby {
         driver = new Driver();
     }
 
+    void stop() {
+        driver.retired = true;
+    }
+
     /** The old driver goes on for a while, not knowing. */
     void changeDriver() {
         Driver old = driver;

@@ -93,13 +93,17 @@ final class SimWriter {
         IntStream.range(0, PRODUCERS).forEach(producer -> clock.within(100, () -> begin(producer)));
     }
 
+    void addProducers(int count) {
+        IntStream.range(PRODUCERS, PRODUCERS + count).forEach(this::begin);
+    }
+
     SimLog log(PartitionId partition) {
         return all.stream().filter(log -> log.id.equals(partition)).findAny().orElseThrow();
     }
 
     /** Producers of both applications share each transaction log. */
     static int application(int producer) {
-        return producer * APPLICATIONS / PRODUCERS;
+        return producer % PRODUCERS * APPLICATIONS / PRODUCERS;
     }
 
     List<SimLog> outputsOf(int application) {
