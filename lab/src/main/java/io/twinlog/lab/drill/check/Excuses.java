@@ -104,6 +104,15 @@ final class Excuses {
                 .anyMatch(f -> f.unclean() && new Span(f.startUs(), f.endUs()).overlaps(fromUs, untilUs));
     }
 
+    /**
+     * Whether the replica that was elected uncleanly may have held an earlier, unanswered attempt at this record.
+     * Only one that was in flight around the replica's stop can be there.
+     */
+    boolean earlierAttemptElected(Sent sent) {
+        return timeline.faults().stream()
+                .anyMatch(f -> f.unclean() && sent.sentUs() < f.electedUs() && sent.doneUs() > f.startUs());
+    }
+
     /** As {@link #torn}, for something that a reader did, which comes a while after the write. */
     boolean tornNear(long atUs) {
         return torn(atUs - TEAR_US, atUs + MIRRORED_US);

@@ -50,7 +50,7 @@ record WriteCheck(Evidence evidence) implements Check {
         Excuses excuses = evidence.excuses();
         if (elsewhere.isPresent()) {
             // Kafka acknowledges a retry that it only knows to be old without giving an offset.
-            if (sent.offset() >= 0) {
+            if (sent.offset() >= 0 && !excuses.earlierAttemptElected(sent)) {
                 Rule rule = excuses.cutOff(sent).isPresent() ? Rule.SUFFIX_STAYS_GONE : Rule.ACKNOWLEDGED_RECORD_KEPT;
                 partition.report(
                         rule,

@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.load;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
@@ -118,12 +121,19 @@ final class LightGroup {
         waiting = true;
         Map<Cursor, Optional<Integer>> epochs =
                 lost.stream().collect(Collectors.toMap(cursor -> cursor, cursor -> wire.leaderEpoch(cursor.partition)));
+        List<OffsetFetchRequestTopics> topics = new ArrayList<>();
+        lost.stream()
+                .collect(Collectors.groupingBy(
+                        cursor -> cursor.partition.topic(),
+                        Collectors.mapping(cursor -> cursor.partition.partition(), Collectors.toList())))
+                .forEach((topic, indexes) ->
+                        topics.add(new OffsetFetchRequestTopics().setName(topic).setPartitionIndexes(indexes)));
         var data = new OffsetFetchRequestData()
                 .setGroups(
-                        List.of(new OffsetFetchRequestGroup().setGroupId(name).setTopics(null)));
+                        List.of(new OffsetFetchRequestGroup().setGroupId(name).setTopics(topics)));
         wire.send(node, OffsetFetchRequest.Builder.forTopicNames(data, false), OffsetFetchResponse.class, response -> {
             var group = response.map(r -> r.group(name));
-            if (answered(group.map(g -> Errors.forCode(g.errorCode())).orElse(Errors.NETWORK_EXCEPTION))) {
+            if (answered(group.map(LightGroup::errorOf).orElse(Errors.NETWORK_EXCEPTION))) {
                 Map<TopicPartition, Long> offsets = new HashMap<>();
                 group.orElseThrow()
                         .topics()
@@ -137,6 +147,15 @@ final class LightGroup {
                 });
             }
         });
+    }
+
+    private static Errors errorOf(OffsetFetchResponseGroup group) {
+        return group.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(partition -> Errors.forCode(partition.errorCode()))
+                .filter(error -> error != Errors.NONE)
+                .findAny()
+                .orElse(Errors.forCode(group.errorCode()));
     }
 
     private void commit(Wire wire, Node node, long nowUs) {

@@ -18,6 +18,7 @@ final class StockGroup extends Worker {
     private static final long RESUME_US = 10 * Clock.SECOND_US;
 
     private final Map<TopicPartition, Long> committed = new HashMap<>();
+    private int unanswered;
 
     StockGroup(Stage stage, Client client) {
         super(stage, client);
@@ -47,6 +48,7 @@ final class StockGroup extends Worker {
                         .distinct()
                         .toList());
             }
+            unanswered = 0;
             long commitUs = 0;
             long resumeUs = Clock.nowUs() + stage.random(client).nextLong(RESUME_US);
             Drain drain = new Drain(layout, consumer, stage.finalEnds);
@@ -54,11 +56,14 @@ final class StockGroup extends Worker {
                 drain.poll().forEach(record -> stage.events.accept(stage.read(client, record)));
                 ready |= !consumer.assignment().isEmpty();
                 long nowUs = Clock.nowUs();
-                if (nowUs >= commitUs) {
+                boolean resumeDue = resumes && nowUs >= resumeUs && stage.producing;
+                if (nowUs >= commitUs && !resumeDue) {
+                    unanswered++;
                     consumer.commitAsync((offsets, error) -> noteCommit(offsets, error, nowUs));
                     commitUs = nowUs + COMMIT_US;
                 }
-                if (resumes && nowUs >= resumeUs && stage.producing) {
+                // Asking for the offsets while a commit is under way could rightly give the older ones.
+                if (resumeDue && unanswered == 0) {
                     consumer.unsubscribe();
                     consumer.assign(partitions);
                     resumeUs = nowUs + RESUME_US;
@@ -68,6 +73,7 @@ final class StockGroup extends Worker {
     }
 
     private void noteCommit(Map<TopicPartition, OffsetAndMetadata> offsets, @Nullable Exception error, long sentUs) {
+        unanswered--;
         if (error != null) {
             return;
         }

@@ -276,6 +276,16 @@ class CheckerTest {
     }
 
     @Test
+    void anUncleanElectionMayBringBackOnlyAnAttemptFromBeforeIt() throws IOException {
+        story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
+        story.store(new Sent(PLAIN, story.send(PLAIN, PRODUCER, 0, 7, 81).id(), 0, 1, true, 5, us(81), us(81)));
+        assertThat(story.check().violations()).isEmpty();
+
+        story.store(new Sent(PLAIN, story.send(PLAIN, PRODUCER, 0, 8, 86).id(), 0, 1, true, 6, us(86), us(86)));
+        assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "at offset 6 instead");
+    }
+
+    @Test
     void catchesAFatalClientError() throws IOException {
         story.events.add(new Failed(PRODUCER, "fenced", us(46)));
         assertBroken(Rule.NO_FATAL_ERROR, "producer-0");
