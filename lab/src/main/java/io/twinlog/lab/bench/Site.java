@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import io.twinlog.core.Refusal;
+import io.twinlog.lab.sandbox.Await;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -50,6 +51,8 @@ final class Site implements AutoCloseable {
                                 new NewTopic(topic.getKey(), topic.getValue().intValue(), (short) 3))
                         .toList();
         Threads.await(admin.createTopics(topics).all());
+        // A new leader that refuses a producer's first batch and takes its second leaves that producer stuck.
+        Await.until(SILENCE_LIMIT, () -> !ends().isEmpty(), () -> "The topics got no leaders; see the logs.");
     }
 
     /** The high watermarks, or none while a topic is unknown. */
