@@ -39,6 +39,7 @@ that all of a broker's connections share. We did not measure the shared beat apa
 
 On a line limited to just under the load, status showed almost no lag. The backlog sat in pipelined answers along the line,
 and each answer carried the high watermark of the moment it was read. Answers now shrink when they queue (`AnswerSize`).
+With 2 MB/s offered to a 1.6 MB/s line, the reported lag then stayed about one second's records below the true one.
 
 The relay ends TCP on loopback, so it cannot show the effect of the send buffer: catch-up ran at 475 MB/s with Kafka's
 default and 487 MB/s without. The hook that leaves the buffer to the kernel rests on arithmetic, not on a measurement.

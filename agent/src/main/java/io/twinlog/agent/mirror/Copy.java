@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.PartitionLag;
 import java.util.List;
@@ -34,16 +35,10 @@ final class Copy {
     private volatile @Nullable Trouble trouble;
     private volatile long sourceEnd;
     private volatile long sourceStart;
-    /** The source once ended where this log does, or below, and that was no earlier than this. */
-    private volatile long caughtUpNanos;
-
-    /** An end that the source had, and when. Reaching it moves the time above. */
-    private long goal;
-
-    private long goalNanos;
+    private volatile LagClock lagClock = new LagClock(0, System.nanoTime());
     private volatile long retryAtNanos = System.nanoTime();
     private long retryNanos;
-    private boolean level;
+
     private volatile long conflict = Alignment.Log.NO_CONFLICT;
 
     /** Why a partition is not being mirrored. */
@@ -113,8 +108,7 @@ final class Copy {
         tap = aligned;
         conflict = Alignment.Log.NO_CONFLICT;
         state = State.FETCHING;
-        goal = 0;
-        goalNanos = System.nanoTime();
+        lagClock = new LagClock(leader.log().logEndOffset(), System.nanoTime());
         heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
     }
 
@@ -164,15 +158,7 @@ final class Copy {
     }
 
     synchronized void heard(long start, long highWatermark) {
-        long now = System.nanoTime();
-        long end = leader.log().logEndOffset();
-        if (end >= goal) {
-            // A partition that was level is told nothing until it changes.
-            caughtUpNanos = level ? now : goalNanos;
-            goal = highWatermark;
-            goalNanos = now;
-        }
-        level = end >= highWatermark;
+        lagClock.heard(leader.log().logEndOffset(), highWatermark, System.nanoTime());
         sourceStart = start;
         sourceEnd = highWatermark;
     }
@@ -195,7 +181,7 @@ final class Copy {
         if (current == null || !current.feed().isAnswering() || !leader.leads()) {
             return new PartitionLag(name.topic(), name.partition(), null, null);
         }
-        long ms = isBehind() ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - caughtUpNanos) : 0;
+        long ms = TimeUnit.NANOSECONDS.toMillis(lagClock.lagNanos(leader.log().logEndOffset(), System.nanoTime()));
         return new PartitionLag(
                 name.topic(),
                 name.partition(),
