@@ -143,22 +143,23 @@ final class PendingPoints {
         Map<PartitionId, Long> offsets = new HashMap<>();
         targets.forEach(
                 target -> offsets.merge(target.partition(), target.position().offset(), Math::max));
-        Set<PartitionId> settled = new HashSet<>();
+        Map<PartitionId, Mark> settled = new HashMap<>();
         List<PendingBundle> newestFirst = all();
         Collections.reverse(newestFirst);
         for (PendingBundle bundle : newestFirst) {
             bundle.missingInputs
                     .entrySet()
-                    .removeIf(input -> settled.contains(input.getKey())
+                    .removeIf(input -> settled.containsKey(input.getKey())
                             || input.getValue().offset() <= offsets.getOrDefault(input.getKey(), -1L));
-            for (PartitionId partition : bundle.missing) {
-                if (targets.contains(new Target(
-                        partition,
-                        Objects.requireNonNull(bundle.marks.get(partition)).position()))) {
-                    settled.add(partition);
+            bundle.missing.removeIf(partition -> {
+                Mark mark = Objects.requireNonNull(bundle.marks.get(partition));
+                if (targets.contains(new Target(partition, mark.position()))) {
+                    settled.merge(partition, mark, Mark::max);
                 }
-            }
-            bundle.missing.removeIf(settled::contains);
+                // A point that has taken in later rounds lists a log twice, and not in their order.
+                Mark arrived = settled.get(partition);
+                return arrived != null && !(Layout.isLog(partition) && arrived.isBefore(mark));
+            });
         }
     }
 

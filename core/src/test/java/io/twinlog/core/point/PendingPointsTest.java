@@ -37,6 +37,21 @@ class PendingPointsTest {
     }
 
     @Test
+    void aWholePointThatClosesLaterWaitsForTheLaterMarksOfTheLogs() {
+        Bundle all = new Bundle(Set.of(DATA, LOG), Positions.NONE, false);
+        pending.add(
+                new PointDelta(new Marks(Map.of(LOG, new Mark(1, 2, 1))), Marks.NONE, List.of(all), true, Set.of(), 0),
+                0);
+        add(9, new Bundle(WRITTEN, Positions.NONE, false), Map.of(DATA, new Mark(5, 2, 0)));
+
+        replicate(target -> target.position().offset() <= 5);
+        assertThat(pending.takeUsable().marks()).isEmpty();
+
+        replicate(target -> true);
+        assertThat(pending.takeUsable().marks()).containsOnlyKeys(DATA, LOG);
+    }
+
+    @Test
     void anInputBeyondTheLogIsSettledByAFreshMark() {
         PartitionId input = new PartitionId(new UUID(1, 2), 0);
         add(
