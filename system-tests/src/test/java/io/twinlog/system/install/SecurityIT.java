@@ -1,0 +1,427 @@
+package io.twinlog.system.install;
+
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.twinlog.client.Carrier;
+import io.twinlog.client.Connections;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.SettingsFile;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.Store;
+import io.twinlog.lab.sandbox.Certificates;
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.lab.sandbox.Security;
+import io.twinlog.lab.sandbox.User;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.resource.ResourceType;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The main job on a secured pair with the least privileges, and what each user cannot do. */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SecurityIT {
+    private static final String TOPIC = "payments";
+    private static final String QUARANTINE = "__twinlog_quarantine";
+    private static final String ROTATED = "a-second-scram-secret";
+    private static final String PLAIN_SECRET = "a-plain-secret";
+    private static final String MISQUOTED = "a-misquoted-secret";
+    private static final String PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
+    private static final List<String> LOOKING = List.of(
+            "ListLinks", "DescribeLink", "Status", "FollowFlip", "ReadHistory", "ListQuarantine", "ReadQuarantine");
+    private static final List<String> OPERATING = List.of(
+            "CreateLink",
+            "AlterLink",
+            "DeleteLink",
+            "StartFlip",
+            "ContinueAlone",
+            "AcceptDeletion",
+            "PurgeQuarantine",
+            "NoteReplay");
+
+    private static Sandbox sandbox;
+    private static Security security;
+    private static Traffic traffic;
+    private static final List<String> written = new ArrayList<>();
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+        SandboxOptions options = new SandboxOptions()
+                .secured()
+                .withoutLink()
+                .setting("listener.name.peer.connections.max.reauth.ms", "3000")
+                .setting("listener.name.peer.sasl.enabled.mechanisms", "SCRAM-SHA-512,PLAIN")
+                .setting(
+                        "listener.name.peer.plain.sasl.jaas.config", PLAIN + " user_twinlog=\"" + PLAIN_SECRET + "\";");
+        sandbox = Sandbox.up(dir, options);
+        security = sandbox.security();
+        traffic = new Traffic(sandbox);
+    }
+
+    @AfterAll
+    static void stop() {
+        sandbox.close();
+    }
+
+    @Test
+    @Order(1)
+    void noClientCreatesTwinlogsTopicsBeforeItDoes() throws Exception {
+        try (Admin application =
+                Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            NewTopic forgetful = new NewTopic(QUARANTINE, 1, (short) 1).configs(Map.of("retention.ms", "1"));
+            assertThatThrownBy(() ->
+                            application.createTopics(List.of(forgetful)).all().get())
+                    .hasCauseInstanceOf(PolicyViolationException.class);
+        }
+        sandbox.link();
+        traffic.create(sandbox.east().direct(), TOPIC);
+        mirrors(EAST, "first");
+        eventually(
+                () -> assertThat(sandbox.twinlog(WEST, "check").path("problems").findValuesAsText("code"))
+                        .isEmpty());
+    }
+
+    @Test
+    @Order(2)
+    void eachUserGetsThroughWithItsOwnCallsAndNoOther() {
+        assertThat(admitted(User.APPLICATION, null)).isEmpty();
+        assertThat(admitted(User.MONITOR, null)).containsExactlyInAnyOrderElementsOf(LOOKING);
+        assertThat(admitted(User.OPERATOR, null))
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.concat(LOOKING.stream(), OPERATING.stream()).toList());
+        assertThat(admitted(User.OPERATOR, "User:someone-else")).isEmpty();
+        assertThat(admitted(User.TWINLOG, null))
+                .contains("AskStandby", "TakePoint", "NoteMarks")
+                .doesNotContain("CommitLink", "MirrorAccess", "StartFlip");
+    }
+
+    /** Every call that exists is sent with an empty body, which fails only after the check of its sender. */
+    private static List<String> admitted(User user, String onBehalfOf) {
+        Endpoint broker = Endpoint.parse(sandbox.west().brokers().get(0).address(Node.DIRECT));
+        try (Connections connections =
+                new Connections(Dialer.of(() -> sandbox.clientSettings(user, broker.toString())))) {
+            return new ClassFileImporter()
+                    .importPackages("io.twinlog").stream()
+                            .filter(type -> type.isRecord() && type.isAssignableTo(Call.class))
+                            .map(JavaClass::getSimpleName)
+                            .distinct()
+                            .filter(call -> !Carrier.send(
+                                            connections,
+                                            broker,
+                                            new Envelope(call, new byte[0], 30_000, null, onBehalfOf))
+                                    .error()
+                                    .matches("User:" + user.login() + " may not do this.*|This node does not serve.*"))
+                            .toList();
+        }
+    }
+
+    @Test
+    @Order(3)
+    void onlyAClustersOwnNodesReachItsController() {
+        Endpoint controller = Endpoint.parse(sandbox.west().controllers().get(0).address(Node.CONTROLLER));
+        for (String key : List.of(WEST, EAST)) {
+            Map<String, String> settings = certificateLogin("", key);
+            try (Connections connections = new Connections(Dialer.of(() -> settings))) {
+                Envelope read = Envelope.of(new Store.ReadLinks(), Duration.ofSeconds(30), null);
+                if (key.equals(WEST)) {
+                    assertThat(Carrier.send(connections, controller, read).error())
+                            .isNull();
+                } else {
+                    assertThatThrownBy(() -> Carrier.send(connections, controller, read))
+                            .hasMessageFindingMatch("Could not authenticate|closed the connection");
+                }
+            }
+        }
+    }
+
+    @Test
+    @Order(4)
+    void passwordsRotateWithoutARestartAndAMisquotedOneIsNotShown() throws Exception {
+        try (Admin admin = security.superUser(sandbox.east())) {
+            admin.alterUserScramCredentials(List.of(Security.credential("twinlog", ROTATED)))
+                    .all()
+                    .get();
+        }
+        // Open connections end when they next have to log in.
+        changeNodeSettings(WEST, security.login("peer.", "twinlog", "x\" " + MISQUOTED + " \""));
+        eventually(() -> assertThat(sandbox.run(WEST, "status").stdout()).contains("sasl.jaas.config"));
+        assertThat(sandbox.run(WEST, "status").stdout()).doesNotContain(MISQUOTED);
+
+        changeNodeSettings(WEST, security.login("peer.", "twinlog", ROTATED));
+        mirrors(EAST, "with a new password");
+
+        changeNodeSettings(
+                EAST,
+                Map.of(
+                        "peer.sasl.mechanism",
+                        "PLAIN",
+                        "peer.sasl.jaas.config",
+                        PLAIN + " username=\"twinlog\" password=\"" + PLAIN_SECRET + "\";"));
+        try (Admin admin = security.superUser(sandbox.west())) {
+            admin.alterUserScramCredentials(List.of(Security.credential("twinlog", "no-longer-used")))
+                    .all()
+                    .get();
+        }
+        sandbox.awaitPromotable(WEST);
+        sandbox.twinlog(WEST, "switchover");
+        mirrors(WEST, "with PLAIN");
+    }
+
+    @Test
+    @Order(5)
+    void theWitnessAndItsClientsTakeNewCertificatesWithoutARestart() {
+        Certificates certificates = security.certificates();
+        Stream.of("witness2", "brokers2").parallel().forEach(certificates::generate);
+        certificates.trust("brokers2", "brokers2");
+        Map<String, String> renewed = new HashMap<>(certificates.presenting("", "witness2"));
+        renewed.putAll(certificates.trusting("", "brokers2"));
+        change(sandbox.dir().resolve("witness/witness.properties"), renewed);
+        certificates.trust(WITNESS, "witness2");
+        eventually(() -> assertThat(
+                        sandbox.run(EAST, "check").json().path("problems").findValuesAsText("code"))
+                .anyMatch(code -> code.contains("witness")));
+
+        List.of(EAST, WEST).forEach(side -> changeNodeSettings(side, certificates.presenting("witness.", "brokers2")));
+        eventually(() -> assertThat(
+                        sandbox.run(EAST, "check").json().path("problems").findValuesAsText("code"))
+                .noneMatch(code -> code.contains("witness")));
+        sandbox.awaitPromotable(EAST);
+    }
+
+    @Test
+    @Order(6)
+    void lostRecordsAreOnlyForThoseWhoMayReadTheirTopic() throws Exception {
+        sandbox.cut(EAST, WEST);
+        sandbox.cut(WEST, EAST);
+        write(WEST, "lost");
+        sandbox.isolate(WEST);
+        Path monitor = security.settingsFile(User.MONITOR);
+        assertThat(sandbox.runAs(monitor, EAST, "failover").stdout()).contains("User:monitor may not do this");
+        sandbox.twinlog(EAST, "failover");
+        sandbox.heal(WEST);
+        sandbox.twinlog(WEST, "rejoin");
+
+        assertThat(sandbox.runAs(monitor, WEST, "quarantine", "list").orThrow().stdout())
+                .contains(TOPIC);
+        assertThat(sandbox.runAs(monitor, WEST, "quarantine", "export").stdout())
+                .contains("may not read these quarantined records");
+        try (Admin admin = security.superUser(sandbox.west())) {
+            admin.createAcls(List.of(User.MONITOR.allow(AclOperation.READ, ResourceType.TOPIC, TOPIC)))
+                    .all()
+                    .get();
+        }
+        eventually(() -> assertThat(sandbox.runAs(monitor, WEST, "quarantine", "export")
+                        .orThrow()
+                        .stdout())
+                .contains("\"offset\":" + written.size()));
+
+        sandbox.twinlog(
+                WEST,
+                "quarantine",
+                "replay",
+                "--all",
+                "--writer",
+                sandbox.east().direct());
+        written.add("lost");
+        mirrors(EAST, "after the failover");
+        assertThat(sandbox.twinlog(EAST, "verify").path("identical").asBoolean())
+                .isTrue();
+        for (String side : List.of(EAST, WEST)) {
+            JsonNode history = sandbox.runAs(monitor, side, "history").orThrow().json();
+            assertThat(history.findValuesAsText("ordered_by")).isNotEmpty().containsOnly("User:operator");
+        }
+    }
+
+    @Test
+    @Order(7)
+    void aGrantOnEveryTopicDoesNotOpenTwinlogsOwn() throws Exception {
+        String west = sandbox.west().direct();
+        Set<String> own;
+        try (Admin admin = security.superUser(sandbox.west())) {
+            own = admin.listTopics(new ListTopicsOptions().listInternal(true))
+                    .names()
+                    .get();
+            var expire = new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
+            var change = Map.<ConfigResource, Collection<AlterConfigOp>>of(
+                    new ConfigResource(ConfigResource.Type.TOPIC, QUARANTINE), List.of(expire));
+            assertThatThrownBy(() -> admin.incrementalAlterConfigs(change).all().get())
+                    .hasCauseInstanceOf(PolicyViolationException.class);
+        }
+        try (var producer = traffic.producer(west, Map.of("enable.idempotence", false))) {
+            assertThat(own.stream().filter(topic -> topic.startsWith("__twinlog")))
+                    .hasSize(4)
+                    .allSatisfy(topic -> {
+                        assertThatThrownBy(() -> traffic.firstPoll(west, topic))
+                                .isInstanceOf(TopicAuthorizationException.class);
+                        assertThatThrownBy(() -> producer.send(new ProducerRecord<>(topic, "key", "forged"))
+                                        .get())
+                                .hasCauseInstanceOf(TopicAuthorizationException.class);
+                    });
+        }
+    }
+
+    @Test
+    @Order(8)
+    void noPasswordIsInALogOrInAClustersData() throws IOException {
+        sandbox.down();
+        List<String> secrets = new ArrayList<>(security.secrets().values());
+        secrets.addAll(List.of(ROTATED, PLAIN_SECRET, MISQUOTED));
+        List<Path> files;
+        try (Stream<Path> all = Files.walk(sandbox.dir())) {
+            files = all.filter(file -> file.toString().matches(".*(\\.log|\\.checkpoint)"))
+                    .toList();
+        }
+        assertThat(files).anyMatch(file -> file.toString().contains("__cluster_metadata"));
+        for (Path file : files) {
+            String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+            assertThat(secrets).as(file.toString()).noneMatch(text::contains);
+        }
+    }
+
+    @Test
+    @Order(9)
+    void clustersKnowEachOtherByCertificatesThatRotate(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws Exception {
+        sandbox.close();
+        String protocols = "CONTROLLER:SSL,INTERNAL:SSL,DIRECT:SASL_SSL,CLIENTS:SASL_SSL,PEER:SSL";
+        SandboxOptions options = new SandboxOptions()
+                .secured()
+                .withoutLink()
+                .brokers(1)
+                .combined()
+                .setting("listener.security.protocol.map", protocols)
+                .setting("listener.name.peer.ssl.principal.mapping.rules", "RULE:^CN=peer[12]$/twinlog/");
+        sandbox = Sandbox.up(dir, options);
+        security = sandbox.security();
+        traffic = new Traffic(sandbox);
+        written.clear();
+        Stream.of("peer1", "peer2").parallel().forEach(security.certificates()::generate);
+
+        usePeerCertificate("peer1");
+        sandbox.link();
+        try (Admin application =
+                Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            application
+                    .createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1)))
+                    .all()
+                    .get();
+        }
+        mirrors(EAST, "first certificate");
+
+        usePeerCertificate("peer2");
+        // Open connections outlive a certificate, so one end drops them.
+        sandbox.stop(EAST);
+        sandbox.start(EAST);
+        mirrors(EAST, "second certificate");
+        sandbox.awaitPromotable(WEST);
+        sandbox.twinlog(WEST, "switchover");
+        mirrors(WEST, "after the switchover");
+    }
+
+    /** Both clusters present this key to each other, and their listeners for each other trust no other. */
+    private static void usePeerCertificate(String key) throws Exception {
+        security.certificates().trust(key, key);
+        for (String side : List.of(EAST, WEST)) {
+            String broker =
+                    String.valueOf(sandbox.cluster(side).brokers().get(0).id());
+            var trust = security.certificates().trusting("listener.name.peer.", key).entrySet().stream()
+                    .filter(setting -> setting.getKey().endsWith("location"))
+                    .map(setting -> new AlterConfigOp(
+                            new ConfigEntry(setting.getKey(), setting.getValue()), AlterConfigOp.OpType.SET))
+                    .toList();
+            try (Admin admin = security.superUser(sandbox.cluster(side))) {
+                admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.BROKER, broker), trust))
+                        .all()
+                        .get();
+            }
+            changeNodeSettings(side, certificateLogin("peer.", key));
+        }
+    }
+
+    private static Map<String, String> certificateLogin(String prefix, String key) {
+        Map<String, String> settings = new HashMap<>(security.certificates().presenting(prefix, key));
+        settings.putAll(security.certificates().trusting(prefix, Security.CLUSTERS));
+        settings.put(prefix + "security.protocol", "SSL");
+        return settings;
+    }
+
+    private static void mirrors(String writer, String value) throws Exception {
+        write(writer, value);
+        written.add(value);
+        String standby = sandbox.cluster(Sandbox.other(writer)).direct();
+        eventually(() -> assertThat(traffic.values(standby, TOPIC)).isEqualTo(written));
+    }
+
+    private static void write(String writer, String value) throws Exception {
+        try (var producer = traffic.producer(sandbox.cluster(writer).clients(), Map.of())) {
+            producer.send(new ProducerRecord<>(TOPIC, value)).get();
+        }
+    }
+
+    private static void changeNodeSettings(String cluster, Map<String, String> changes) {
+        sandbox.cluster(cluster).brokers().forEach(node -> change(Path.of(node.dir(), "twinlog.properties"), changes));
+    }
+
+    private static void change(Path file, Map<String, String> changes) {
+        Properties settings = new Properties();
+        settings.putAll(SettingsFile.read(file));
+        settings.putAll(changes);
+        Path draft = Path.of(file + ".new");
+        try {
+            try (Writer out = Files.newBufferedWriter(draft)) {
+                settings.store(out, null);
+            }
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static void eventually(ThrowingRunnable assertion) {
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(assertion);
+    }
+}
