@@ -53,6 +53,13 @@ considered and not built: at Kestrel's 33 records a second a partition, a poll b
   earlier offset of the same producer, only near an unclean election.
 - False alarm, with short retention: the lost region's read-committed reader had seen a commit that the failover undid
   below the cut, and nothing makes a reader go back over that. Its readings now count only where the survivor's agree.
+- It caught consumers that never read again after a switchover while producers went on. Their flip time alone looked fine,
+  since a group counts as reading at its first record: the rule that every group reads everything found it.
+- False alarms at unclean elections: records in flight when a leader was stopped were retried on its successor in another
+  order, and the election then brought the first attempts back. And a slow pipeline lost results of inputs from well before
+  the fault. Each now has its own narrow allowance, with a test on either side of it.
+- Two faults of the drill's own clients looked like broken P3: a light group took a partition's error in an offset fetch for
+  "no offset", and a resuming group asked for its offsets while its last commit was under way.
 - Two figures were wrong at first. The write gap took in an idle partition's silence before the probes began (27.8 s), and
   lag took in the time in which there was no standby.
 

@@ -286,6 +286,16 @@ class CheckerTest {
     }
 
     @Test
+    void anUncleanElectionExcusesThePipelinesBacklogButNotWhatItHadPassed() throws IOException {
+        story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
+        story.store(story.send(INPUT, PRODUCER, 0, 5, 52));
+        assertThat(story.check().violations()).isEmpty();
+
+        story.forgetReads(OUTPUT, 7, reader -> reader.role() == Role.COMMITTED_SCANNER);
+        assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "has 0 results");
+    }
+
+    @Test
     void catchesAFatalClientError() throws IOException {
         story.events.add(new Failed(PRODUCER, "fenced", us(46)));
         assertBroken(Rule.NO_FATAL_ERROR, "producer-0");
