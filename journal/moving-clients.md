@@ -37,6 +37,10 @@ A coordinator's request is never kept. Its client may repeat it, and a late EndT
   is above the new writer's. The parked Fetch then came back with that epoch as a leader hint (3145728 in `ProducersIT`,
   against the writer's 2097152), and the client dropped the writer's metadata as stale. The demo hit it on some partitions in
   two runs of two; the small test of running clients never did. Epochs are now taken out of every late answer.
+- **Listing the standby for ten minutes also listed a region that had been failed over**, so clients could keep trying their
+  idle sockets to it. The new writer now lists only a peer that it has heard since its promotion. This was found while
+  looking for why one producer was held for over a minute after a silent failover; that cause was not established. In another
+  run a client's log showed it picking three frozen bootstrap servers in a row, at 5 s each.
 
 ## Keeping a listener to its link
 

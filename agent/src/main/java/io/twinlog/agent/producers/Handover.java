@@ -135,7 +135,7 @@ public final class Handover implements Component {
                 // The other cluster never heard of it, so it may have been born in records that a failover lost.
                 return ours == null ? null : ours.with(ours.id().unconfirmed());
             }
-            Entry last = ours == null || logged.entry().id().supersedesKept() ? logged.entry() : ours;
+            Entry last = ours == null || logged.entry().id().supersedes(ours.id()) ? logged.entry() : ours;
             boolean survived = !lossy
                     || coverage.coversCommit(
                             link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch());

@@ -77,8 +77,11 @@ public record TransactionalId(
     }
 
     /** Whether this entry of the other cluster's says more than a marked one that this cluster has kept. */
-    public boolean supersedesKept() {
-        return mark == null || (mark.retiredBy() == Marking.CARRIED && mark.interruption() != null);
+    public boolean supersedes(TransactionalId kept) {
+        // Another link's flip marks all idle IDs, also those that have gone on since they were last carried.
+        return mark == null
+                || (mark.retiredBy() == Marking.CARRIED && mark.interruption() != null)
+                || (producerId == kept.producerId && producerEpoch > kept.producerEpoch);
     }
 
     public boolean isIdle() {

@@ -60,6 +60,16 @@ class TransactionalIdTest {
     }
 
     @Test
+    void anEntryThatAnotherLinkRetiredCountsOnlyIfItIsAhead() {
+        TransactionalId kept = entry(5, State.COMMITTED, true).carried(true, true);
+        TransactionalId ahead = entry(6, State.COMMITTED, true).retired(1);
+
+        assertThat(ahead.supersedes(kept)).isTrue();
+        assertThat(kept.retired(1).supersedes(ahead)).isFalse();
+        assertThat(ahead.supersedes(kept.carried(false, true))).isFalse();
+    }
+
+    @Test
     void aCommitThatChangedTheProducerIdSucceedsAgain() {
         TransactionalId carried = entry(0, State.COMMITTED, true).carried(false, true);
 
