@@ -6,6 +6,10 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.Mark;
+import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Packet;
 import io.twinlog.core.store.StateCodec;
@@ -31,13 +35,10 @@ class StoredFormatsTest {
         "'', io.twinlog.core.link.Link",
         "cuts, io.twinlog.core.link.Cuts",
         "report, io.twinlog.core.report.FlipReport",
-        "outbox, io.twinlog.core.flip.Logbook$Outbox",
-        "point.1, io.twinlog.core.point.StoredPoint$Piece"
+        "outbox, io.twinlog.core.flip.Logbook$Outbox"
     })
     void theMetadataLogOpens(String name, Class<?> type) throws IOException {
-        Map<String, String> settings =
-                Json.TEXT.readValue(SAMPLES.resolve("metadata.json").toFile(), new TypeReference<>() {});
-        String stored = StateCodec.attachment(settings, "main", name).orElseThrow();
+        String stored = stored(name);
 
         assertKeeps(Json.TEXT.readTree(Json.write(Json.read(stored, type))), Json.TEXT.readTree(stored));
     }
@@ -54,6 +55,25 @@ class StoredFormatsTest {
         assertKeeps(
                 Packet.read(Packet.write(Packet.read(stored, type)), JsonNode.class),
                 Packet.read(stored, JsonNode.class));
+    }
+
+    /** Marks are stored in no set order. */
+    @Test
+    void aRecoveryPointOpens() throws IOException {
+        StoredPoint.Piece piece = Json.read(stored("point.1"), StoredPoint.Piece.class);
+
+        int numbers = Json.TEXT.readTree(stored("point.1")).path("marks").findValues("rows").stream()
+                .mapToInt(JsonNode::size)
+                .sum();
+        assertThat(piece.marks().byPartition())
+                .hasSize(numbers / 4)
+                .containsEntry(new PartitionId(Shadow.OFFSETS.pointId(), 5), new Mark(263, 0, 262));
+    }
+
+    private static String stored(String name) throws IOException {
+        Map<String, String> settings =
+                Json.TEXT.readValue(SAMPLES.resolve("metadata.json").toFile(), new TypeReference<>() {});
+        return StateCodec.attachment(settings, "main", name).orElseThrow();
     }
 
     @Test
