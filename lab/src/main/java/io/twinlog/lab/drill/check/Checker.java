@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Checks a recording against the promises. It knows nothing of how Twinlog works: only what clients
@@ -37,11 +38,22 @@ public final class Checker {
                 new PipelineCheck(evidence),
                 flipTimes,
                 steady);
+        LongAdder unread = new LongAdder();
         recording.forEachPartition(layout.profile().partitions(), (number, events) -> {
             PartitionHistory partition = new PartitionHistory(evidence, number, events);
-            checks.forEach(check -> check.examine(partition));
+            if (partition.fullyRecorded()) {
+                checks.forEach(check -> check.examine(partition));
+            } else {
+                unread.increment();
+            }
         });
-        checks.forEach(Check::conclude);
+        if (unread.sum() == 0) {
+            checks.forEach(Check::conclude);
+        } else {
+            findings.add(
+                    Rule.STEPS_DONE,
+                    unread + " partitions were not read at the end, so nothing is known of them or of transactions");
+        }
         timeline.problems().forEach(problem -> findings.add(Rule.STEPS_DONE, problem));
         evidence.general(Failed.class)
                 .filter(failure -> !excuses.tornNear(failure.atUs()))

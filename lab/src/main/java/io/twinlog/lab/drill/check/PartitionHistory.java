@@ -61,6 +61,10 @@ final class PartitionHistory {
         return (committed ? Role.COMMITTED_SCANNER : Role.SCANNER).at(site);
     }
 
+    boolean fullyRecorded() {
+        return stops.containsKey(finalReader(evidence.timeline().lastWriter(), false));
+    }
+
     Log finalLog(Site site, boolean committed) {
         List<Read> seen = readsOf(finalReader(site, committed));
         if (!committed || !evidence.layout().profile().shortRetention()) {

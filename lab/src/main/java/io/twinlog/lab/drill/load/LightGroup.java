@@ -83,7 +83,7 @@ final class LightGroup {
 
     /** Sends the next request to the coordinator, if one is needed. There is only ever one. */
     void advance(Wire wire, long nowUs) {
-        if (waiting || nowUs < retryUs) {
+        if (waiting || coordinator.isEmpty()) {
             return;
         }
         List<Cursor> lost = cursors.stream()
@@ -91,28 +91,40 @@ final class LightGroup {
                         && wire.leaderEpoch(cursor.partition).isPresent())
                 .toList();
         boolean commitDue = nowUs >= commitUs && cursors.stream().anyMatch(cursor -> cursor.uncommitted);
-        if (coordinator.isEmpty()) {
-            wire.anyReadyNode().ifPresent(node -> findCoordinator(wire, node));
-        } else if (lost.isEmpty() && !commitDue) {
+        if (lost.isEmpty() && !commitDue) {
             return;
-        } else if (!wire.ready(coordinator.get())) {
+        }
+        if (!wire.ready(coordinator.get())) {
             if (wire.unreachable(coordinator.get())) {
                 answered(Errors.NETWORK_EXCEPTION);
             }
-        } else if (lost.isEmpty()) {
-            commit(wire, coordinator.get(), nowUs);
-        } else {
+        } else if (!lost.isEmpty()) {
             resume(wire, coordinator.get(), lost);
+        } else if (wire.idle(coordinator.get())) {
+            // A broker answers a connection in order, so queued commits would hold up those who must resume.
+            commit(wire, coordinator.get(), nowUs);
         }
     }
 
-    private void findCoordinator(Wire wire, Node node) {
-        waiting = true;
-        var data = new FindCoordinatorRequestData().setCoordinatorKeys(List.of(name));
+    boolean needsCoordinator(long nowUs) {
+        return coordinator.isEmpty() && !waiting && nowUs >= retryUs;
+    }
+
+    long commitDueUs() {
+        return commitUs;
+    }
+
+    /** One request for all, since each would wait behind a fetch on the shared connection. */
+    static void findCoordinators(Wire wire, Node node, List<LightGroup> groups) {
+        groups.forEach(group -> group.waiting = true);
+        var data = new FindCoordinatorRequestData()
+                .setCoordinatorKeys(groups.stream().map(group -> group.name).toList());
         wire.send(node, new FindCoordinatorRequest.Builder(data), FindCoordinatorResponse.class, response -> {
-            var found = response.flatMap(r -> r.coordinatorByKey(name));
-            if (answered(found.map(c -> Errors.forCode(c.errorCode())).orElse(Errors.NETWORK_EXCEPTION))) {
-                coordinator = found.map(c -> new GroupCoordinatorNode(c.nodeId(), c.host(), c.port()));
+            for (LightGroup group : groups) {
+                var found = response.flatMap(r -> r.coordinatorByKey(group.name));
+                if (group.answered(found.map(c -> Errors.forCode(c.errorCode())).orElse(Errors.NETWORK_EXCEPTION))) {
+                    group.coordinator = found.map(c -> new GroupCoordinatorNode(c.nodeId(), c.host(), c.port()));
+                }
             }
         });
     }

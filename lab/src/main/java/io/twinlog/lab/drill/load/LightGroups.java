@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.load;
 import io.twinlog.lab.drill.load.LightGroup.Cursor;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,7 +48,15 @@ final class LightGroups extends Worker {
         try (Wire wire = new Wire(stage, client)) {
             while (!over()) {
                 long nowUs = Clock.nowUs();
-                groups.forEach(group -> group.advance(wire, nowUs));
+                List<LightGroup> asking = groups.stream()
+                        .filter(group -> group.needsCoordinator(nowUs))
+                        .toList();
+                if (!asking.isEmpty()) {
+                    wire.anyReadyNode().ifPresent(node -> LightGroup.findCoordinators(wire, node, asking));
+                }
+                groups.stream()
+                        .sorted(Comparator.comparingLong(LightGroup::commitDueUs))
+                        .forEach(group -> group.advance(wire, nowUs));
                 fetch(wire, nowUs);
                 wire.poll();
                 ready = ready || cursors().allMatch(cursor -> cursor.leaderEpoch.isPresent());

@@ -20,7 +20,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** What all clients of one load process share. */
 final class Stage {
     /** The documented settings for leaving a silent region. */
-    private static final Map<String, Object> TUNED = Map.of(
+    static final Map<String, Object> TUNED = Map.of(
             "request.timeout.ms",
             5_000,
             "socket.connection.setup.timeout.ms",

@@ -106,11 +106,13 @@ public final class Topics {
     /** Each partition's end on the writer, by partition number. */
     static long[] logEnds(Layout layout, Bootstraps addresses) {
         Map<String, Object> settings = addresses.settingsFor(addresses.clients());
+        // Half of these addresses may be frozen.
+        settings.putAll(Stage.TUNED);
         List<TopicPartition> partitions = IntStream.range(0, layout.profile().partitions())
                 .mapToObj(layout::name)
                 .toList();
         try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions, LIMIT);
             return partitions.stream()
                     .mapToLong(partition -> Objects.requireNonNull(ends.get(partition)))
                     .toArray();

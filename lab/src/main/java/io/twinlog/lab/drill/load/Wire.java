@@ -94,6 +94,10 @@ final class Wire implements AutoCloseable {
         return network.ready(node, Time.SYSTEM.milliseconds());
     }
 
+    boolean idle(Node node) {
+        return !network.hasInFlightRequests(node.idString());
+    }
+
     boolean unreachable(Node node) {
         return network.connectionFailed(node);
     }

@@ -296,6 +296,13 @@ class CheckerTest {
     }
 
     @Test
+    void failsWithoutBlamingAPromiseIfTheFinalReadingIsMissing() throws IOException {
+        story.events.removeIf(event -> event instanceof Stopped
+                || (event instanceof Read read && read.reader().role() == Role.SCANNER));
+        assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("steps-done");
+    }
+
+    @Test
     void catchesAFatalClientError() throws IOException {
         story.events.add(new Failed(PRODUCER, "fenced", us(46)));
         assertBroken(Rule.NO_FATAL_ERROR, "producer-0");
