@@ -34,3 +34,10 @@ rotation pass without a pause, and it is also why revoking a credential needs `c
 
 The sandbox uses self-signed certificates from `keytool`, three runs in parallel, and builds trust stores in Java. A
 certificate library would have allowed a real authority, but would be shipped in the release for the sandbox alone.
+
+## An unexplained login failure
+
+In one secured `smoke` drill, on a machine with a load average near 100 on 32 cores, one application's SCRAM login was
+refused once, on the writer, 5 s after a switchover. That is fatal to a transactional producer. The metadata log shows
+that the credential was written once, 55 s earlier, and never changed, and other logins to that broker succeeded.
+Twinlog has no hook in Kafka's login. A guess that the JIT miscompiles the password hash found nothing in 20,000 tries.
