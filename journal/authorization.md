@@ -41,3 +41,5 @@ In one secured `smoke` drill, on a machine with a load average near 100 on 32 co
 refused once, on the writer, 5 s after a switchover. That is fatal to a transactional producer. The metadata log shows
 that the credential was written once, 55 s earlier, and never changed, and other logins to that broker succeeded.
 Twinlog has no hook in Kafka's login. A guess that the JIT miscompiles the password hash found nothing in 20,000 tries.
+That run also fell short of its rate, on a starved machine. The next, with the same build and seed, kept every promise
+and had no refused login; at a load average of 130 to 270 its flips took 5 to 31 s. The cause is not known.
