@@ -52,9 +52,12 @@ final class Cutter {
     private final Executor repairs;
 
     /** The cuts under way or made, for as long as their leader lasts. */
-    private final Map<Leader, CompletableFuture<Optional<Suffix>>> cutting = new ConcurrentHashMap<>();
+    private final Map<Attempt, CompletableFuture<Optional<Suffix>>> cutting = new ConcurrentHashMap<>();
 
     private final Map<Leader, String> stuck = new ConcurrentHashMap<>();
+
+    /** @param releasedAt tells the cut of a topic that left the link from one after it came back; 0 in a flip */
+    private record Attempt(Leader leader, long releasedAt) {}
 
     Cutter(Broker broker, Absences absences, Executor inspections, Executor repairs) {
         this.broker = broker;
@@ -74,17 +77,20 @@ final class Cutter {
         if (call.dryRun()) {
             return foresee(link, leaders);
         }
-        if (link.phase().mirrors()) {
+        if (link.phase().mirrors() && !link.state().releasing()) {
             throw new Refusal("Link " + link.name() + " is still mirroring; only a flip may cut it.");
         }
         cutting.entrySet()
-                .removeIf(cut -> !cut.getKey().leads() || cut.getValue().isCompletedExceptionally());
+                .removeIf(
+                        cut -> !cut.getKey().leader().leads() || cut.getValue().isCompletedExceptionally());
         stuck.keySet().removeIf(leader -> !leader.leads());
         int band = link.state().localBand();
+        long releasedAt = link.state().releasing() ? link.state().version() : 0;
         Map<Leader, CompletableFuture<Optional<Suffix>>> cuts = new HashMap<>();
         leaders.stream()
                 .filter(leader -> EpochBands.bandOf(leader.localEpoch()) >= band)
-                .forEach(leader -> cuts.put(leader, cutting.computeIfAbsent(leader, absent -> cut(link, leader))));
+                .forEach(leader -> cuts.put(
+                        leader, cutting.computeIfAbsent(new Attempt(leader, releasedAt), absent -> cut(link, leader))));
         List<Leader> durable = awaitDurable(cuts);
         absences.note(link, band, durable, leader -> Logs.lineage(leader.log()).belowBand(band));
         return outcome(link, durable, cuts, only != null);
@@ -128,13 +134,16 @@ final class Cutter {
     private boolean isOpen(Link link, Leader leader) {
         Link now = broker.view().link(link.name());
         return now == null
-                || now.phase().mirrors()
+                || (now.phase().mirrors() && !now.releases(leader.name().topic()))
                 || (now.phase().writerSide() && !broker.service(Openings.class).awaitsCut(leader.log()));
     }
 
     /** A log that lost covered records would tear transactions, unless the writer itself had dropped them. */
     private boolean isShort(Link link, Leader leader, Lineage lineage) {
-        if (!leader.endsBelowPoint(link) || leader.log().config().uncleanLeaderElectionEnable) {
+        // A copy that leaves its link has no way to get the rest.
+        if (link.state().releasing()
+                || !leader.endsBelowPoint(link)
+                || leader.log().config().uncleanLeaderElectionEnable) {
             return false;
         }
         return saved(link)

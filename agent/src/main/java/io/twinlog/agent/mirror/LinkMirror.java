@@ -91,7 +91,11 @@ final class LinkMirror {
     /** Whether a topic's logs may be changed now. */
     boolean mirrors(String topic) {
         Link link = Logs.linkOf(broker.view(), topic);
-        return !stopped && link != null && serves(link) && !link.spec().paused();
+        return !stopped && link != null && serves(link) && !isHalted(link, topic);
+    }
+
+    private static boolean isHalted(Link link, String topic) {
+        return link.spec().paused() || link.releases(topic);
     }
 
     void leadersChanged() {
@@ -139,11 +143,11 @@ final class LinkMirror {
             copy.followStart();
             if (copy.state() == Copy.State.TRUNCATED) {
                 bumps.add(new Store.Bump(copy.leader.id(), copy.leader.localEpoch()));
-            } else if (tap != null && link.spec().paused()) {
+            } else if (tap != null && isHalted(link, copy.leader.name().topic())) {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (!link.spec().paused() && isInBand(link, copy) && copy.claim(now)) {
+            } else if (!isHalted(link, copy.leader.name().topic()) && isInBand(link, copy) && copy.claim(now)) {
                 claimed.add(copy);
             }
         }

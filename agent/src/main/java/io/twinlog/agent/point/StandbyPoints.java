@@ -71,7 +71,7 @@ final class StandbyPoints {
     private @Nullable PointFollower follower(Link link) {
         Following now = following.get(link.spec().id());
         if (now == null || now.link() == null) {
-            if (!broker.isDriver() || !link.phase().mirrors()) {
+            if (!broker.isDriver() || !link.phase().mirrors() || link.state().releasing()) {
                 return null;
             }
             now = new Following(link);
@@ -199,6 +199,7 @@ final class StandbyPoints {
                     || now == null
                     || !broker.isDriver()
                     || !now.phase().mirrors()
+                    || now.state().releasing()
                     || !now.spec().id().equals(last.spec().id())
                     || now.generation() != last.generation()) {
                 ended = true;

@@ -86,7 +86,7 @@ public final class Driver {
 
     public void serveOn(Registry registry) {
         Registry calls = onLoop(registry);
-        PeerService peers = new PeerService(site, pilots, archive);
+        PeerService peers = new PeerService(site, pilots);
         LinkCreation creation = new LinkCreation(site, peers);
         LinkChanges changes = new LinkChanges(site, pilots, peers, archive);
         FlipOrders orders = new FlipOrders(site, pilots);

@@ -38,8 +38,8 @@ public interface DriverCalls {
     /** To the future standby. */
     record OfferLink(Link standby) implements Call<Done> {}
 
-    /** To the standby: removes its side of the link, unless it has been promoted. */
-    record DropLink(Link writer) implements Call<Done> {}
+    /** To the standby: removes its side of the link, unless it has been promoted. The answer has the link until it is gone. */
+    record DropLink(Link writer) implements Call<News> {}
 
     /** An operator's command that the standby passes on to the writer. */
     record AlterForPeer(Link standby, Operator.AlterLink alter, String orderedBy) implements Call<Done> {}

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves link alter, pause, resume and delete. The writer decides them all, so the standby passes them on. */
@@ -83,6 +84,9 @@ final class LinkChanges {
 
     /** A change that a promise rests on: the standby is checked as for a new link, and disarmed while it is made. */
     private CompletableFuture<Done> change(Link link, Change change) {
+        if (!change.spec().topics().equals(link.spec().topics())) {
+            checkAllCut(link);
+        }
         return pilots.contacts(link)
                 .require(link, "topics, groups and the witness change only while it does")
                 .thenCompose(news -> {
@@ -122,8 +126,11 @@ final class LinkChanges {
     /** So that the command's effect shows on both clusters when it returns. A standby that is away copies it later. */
     private CompletableFuture<Done> awaitCopy(Link link, int revision) {
         Contacts contacts = pilots.contacts(link);
-        return site.await(() -> contacts.peerIs(peer -> peer.agreement().revision() >= revision), Site.QUICK)
-                .thenApply(copied -> Done.DONE);
+        BooleanSupplier copied = () -> contacts.peerIs(peer -> peer.agreement().revision() >= revision);
+        return site.await(copied, Site.QUICK)
+                .thenCompose(
+                        early -> site.await(() -> copied.getAsBoolean() || !contacts.peerLine.answers(), Site.LONG))
+                .thenApply(ended -> Done.DONE);
     }
 
     CompletableFuture<Done> delete(Operator.DeleteLink call, String orderedBy) {
@@ -138,8 +145,9 @@ final class LinkChanges {
                         throw Words.peerSilent(link, failure, "if it is gone for good, repeat with --vouch-peer-dead");
                     }
                     if (failure != null || news.link() == null) {
-                        String why = failure != null ? ", who vouched that the other cluster was dead." : ".";
-                        return Logbook.remove(site, link, archive, "The link was deleted by " + orderedBy + why);
+                        return deleteAlone(
+                                link,
+                                orderedBy + (failure != null ? ", who vouched that the other cluster was dead" : ""));
                     }
                     return link.phase().mirrors()
                             ? site.call(
@@ -151,10 +159,38 @@ final class LinkChanges {
                 .thenCompose(deleted -> deleted);
     }
 
+    private CompletableFuture<Done> deleteAlone(Link link, String orderedBy) {
+        if (link.state().inOffice()) {
+            checkAllCut(link);
+            return Logbook.remove(site, link, archive, "The link was deleted by " + orderedBy + ".");
+        }
+        return peers.beginRemoval(link, orderedBy)
+                .thenCompose(
+                        stored -> site.await(() -> site.link(link.spec().id()).isEmpty(), Site.LONG))
+                .thenApply(gone -> {
+                    if (!gone) {
+                        throw new Refusal(
+                                "Link '" + link.name()
+                                        + "' goes by itself once its copies are cut; 'twinlog status' shows what that waits for.");
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    /** Without the link, a partition that still waits for its cut would open with its old transactions hanging. */
+    private void checkAllCut(Link link) {
+        if (Logbook.unfinishedCuts(site, link).isPresent()) {
+            throw new Refusal(
+                    "Link '" + link.name()
+                            + "' has partitions that are closed since the last flip; start their brokers, or delete their topics, first.");
+        }
+    }
+
     CompletableFuture<Done> deleteAsWriter(Link link, String orderedBy) {
         if (link.phase() != Phase.WRITING) {
             throw Words.notWriting(link);
         }
+        checkAllCut(link);
         UUID id = link.spec().id();
         Change change = new Change(Change.Kind.DELETE, link.spec(), "", orderedBy);
         return site.commit(Transitions.requestChange(link, change))

@@ -9,6 +9,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
@@ -25,12 +26,10 @@ import java.util.function.Predicate;
 final class PeerService {
     private final Site site;
     private final Pilots pilots;
-    private final Driver.Archive archive;
 
-    PeerService(Site site, Pilots pilots, Driver.Archive archive) {
+    PeerService(Site site, Pilots pilots) {
         this.site = site;
         this.pilots = pilots;
-        this.archive = archive;
     }
 
     /** This cluster's side of the link whose other side a call carries. That is news too. */
@@ -102,17 +101,25 @@ final class PeerService {
     }
 
     /** An old writer keeps its link, and so its fence, until an operator deletes it there. */
-    CompletableFuture<Done> drop(Link writer) {
+    CompletableFuture<DriverCalls.News> drop(Link writer) {
         return site.read(writer.spec().id()).thenCompose(found -> {
             if (found.isEmpty()) {
-                return completedFuture(Done.DONE);
+                return completedFuture(new DriverCalls.News(null, null));
             }
             Link own = found.get();
             if (!own.phase().mirrors() || own.generation() != writer.generation()) {
                 throw new Refusal("The other cluster is not the standby of link '" + own.name() + "'.");
             }
-            return Logbook.remove(site, own, archive, "The link was deleted by its writer.");
+            return beginRemoval(own, "its writer").thenApply(stored -> new DriverCalls.News(stored, null));
         });
+    }
+
+    /** On a cluster that is not the writer: stores that the link must go, which {@link Release} then sees to. */
+    CompletableFuture<Link> beginRemoval(Link link, String orderedBy) {
+        Change underWay = link.state().change();
+        return underWay != null && underWay.kind() == Change.Kind.DELETE
+                ? completedFuture(link)
+                : site.commit(Transitions.release(link, new Change(Change.Kind.DELETE, link.spec(), "", orderedBy)));
     }
 
     CompletableFuture<DriverCalls.News> beginHandover(DriverCalls.BeginHandover call) {

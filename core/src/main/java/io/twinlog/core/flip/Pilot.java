@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
@@ -74,6 +75,10 @@ final class Pilot {
 
     private CompletableFuture<Done> run(Job next) {
         Order order = next.link.state().order();
+        Change change = next.link.state().change();
+        if (change != null && next.link.state().releasing()) {
+            return new Release(next, archive).run(change).thenApply(ended -> Done.DONE);
+        }
         CompletableFuture<?> work =
                 switch (next.link.phase()) {
                     case WRITING -> new Upkeep(next, archive).run();

@@ -33,14 +33,7 @@ final class Rejoin {
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
                         && job.contacts.peerIs(peer -> peer.inOffice() && peer.generation() == link.generation()))
-                .thenCompose(open -> job.phase(
-                        "raise_epochs",
-                        "raising leader epochs",
-                        () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(at), Site.LONG)))
-                .thenCompose(raised -> job.phase(
-                        "retire_transactions",
-                        "ending old transactions",
-                        Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {})))
+                .thenCompose(open -> endOwnGeneration(job))
                 .thenCompose(ended -> job.phase(
                         "topics",
                         "matching the writer's topics",
@@ -56,6 +49,19 @@ final class Rejoin {
                         "catching up to a recovery point",
                         () -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(at), Site.LONG)))
                 .thenCompose(usable -> follow());
+    }
+
+    /** Leaves nothing running of what this cluster did as the writer. */
+    static CompletableFuture<Done> endOwnGeneration(Job job) {
+        LinkVersion at = job.link.at();
+        return job.phase(
+                        "raise_epochs",
+                        "raising leader epochs",
+                        () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(at), Site.LONG))
+                .thenCompose(raised -> job.phase(
+                        "retire_transactions",
+                        "ending old transactions",
+                        Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {})));
     }
 
     private CompletableFuture<Done> reconcilePartitions() {

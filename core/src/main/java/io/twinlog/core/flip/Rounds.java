@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Steps that go to every live broker, each of which does the part that it leads. */
@@ -75,9 +76,13 @@ final class Rounds {
     }
 
     static Set<PartitionId> partitions(Site site, Link link) {
+        return partitions(site, link, topic -> true);
+    }
+
+    static Set<PartitionId> partitions(Site site, Link link, Predicate<String> wanted) {
         Set<PartitionId> all = new HashSet<>();
         for (LocalCluster.Topic topic : site.cluster.topics(link.name())) {
-            for (int index = 0; index < topic.partitions(); index++) {
+            for (int index = 0; wanted.test(topic.name()) && index < topic.partitions(); index++) {
                 all.add(new PartitionId(topic.id(), index));
             }
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.NameFilter;
 import java.util.List;
 import java.util.UUID;
 
@@ -33,6 +34,11 @@ final class Specs {
 
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
         return seenFrom(spec, spec.peerClusterId(), peerBootstrap, spec.witness());
+    }
+
+    static LinkSpec withTopics(LinkSpec spec, NameFilter topics) {
+        return altered(
+                spec, new Operator.AlterLink(spec.name(), topics, null, null, null, null, null, null, null, null));
     }
 
     /** The writer's settings, before the standby has said who it is. */

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * DEPOSED                    REJOINING  the operator's rejoin; it takes the writer's generation
  * REJOINING                  FOLLOWING  it has reconciled, and holds a usable point
  * FOLLOWING                  REJOINING  the link's topics or groups changed
+ * FOLLOWING, DEPOSED         REJOINING  topics leave the link, or it is deleted: their copies are cut first
  * FOLLOWING                  PROMOTING  the writer handed over, or the operator's failover: the seal
  * PROMOTING                  WRITING    the cuts are made and no old lease is left; the generation rises
  *
@@ -160,6 +161,26 @@ final class Transitions {
                 .because("the standby cannot be promoted, so the settings may change");
     }
 
+    /** A deposed writer takes the generation that replaced its own, so that the cut keeps all that it wrote. */
+    static Move release(Link link, Change change) {
+        Draft draft = new Draft(link, DEPOSED, REJOINING, FOLLOWING, PROMOTING).change(change);
+        if (link.phase() == DEPOSED) {
+            draft.begin(link.generation() + 1);
+        }
+        return draft.phase(link.phase() == PROMOTING ? PROMOTING : REJOINING)
+                .because("topics leave the link: " + Words.of(change.kind()) + " by " + change.orderedBy());
+    }
+
+    /** Only the topics change here. The other settings are then copied from the writer as usual. */
+    static Move released(Link link, Change change) {
+        return new Draft(link, REJOINING)
+                .settings(
+                        Specs.withTopics(link.spec(), change.spec().topics()),
+                        link.state().agreement())
+                .change(null)
+                .because("the copies that leave the link are cut");
+    }
+
     /** Changes shared settings that no promise rests on. */
     static Move tune(Link link, LinkSpec spec, String orderedBy) {
         Agreement before = link.state().agreement();
@@ -192,7 +213,7 @@ final class Transitions {
                             .change(null)
                             .because("the other cluster has sealed generation " + own.generation()));
         }
-        if (peer == null || !own.phase().mirrors()) {
+        if (peer == null || !own.phase().mirrors() || own.releasing()) {
             return Optional.empty();
         }
         Order order = peer.state().order();
@@ -217,6 +238,9 @@ final class Transitions {
         boolean newSettings = theirs.agreement().revision() > own.agreement().revision();
         if (!newTerm && !newSettings) {
             return Optional.empty();
+        }
+        if (newSettings && !link.spec().topics().equals(writer.spec().topics())) {
+            return Optional.of(release(link, new Change(Change.Kind.ALTER, writer.spec(), "", "its writer")));
         }
         Draft draft = new Draft(link, REJOINING, FOLLOWING);
         if (newTerm) {

@@ -6,6 +6,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Change;
@@ -38,7 +39,7 @@ final class Upkeep {
             return arm();
         }
         return switch (change.kind()) {
-            case CREATE -> offer(change);
+            case CREATE -> raiseEpochs().thenCompose(raised -> offer(change));
             case ALTER -> alter(change);
             case DELETE -> delete(change);
         };
@@ -60,8 +61,12 @@ final class Upkeep {
 
     /** A broker that has not seen the link's topics needs no lease for them, so there is none to wait out. */
     private CompletableFuture<Done> announce() {
-        return job.retry(() -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(link.at()), Site.LONG))
-                .thenCompose(raised -> job.confirmWithAll(new DriverCalls.ConfirmView(link.at())));
+        return raiseEpochs().thenCompose(raised -> job.confirmWithAll(new DriverCalls.ConfirmView(link.at())));
+    }
+
+    /** Partitions refuse writes until their epochs are in the link's band, so this never waits for the standby. */
+    private CompletableFuture<Done> raiseEpochs() {
+        return job.retry(() -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(link.at()), Site.LONG));
     }
 
     /** With the witness granting, the wait can overlap the standby's rejoin at no risk to the writer. */
@@ -100,10 +105,13 @@ final class Upkeep {
     private CompletableFuture<Done> delete(Change change) {
         job.doing("removing the link from the standby");
         return job.retry(() -> job.call(Address.peer(link.spec()), new DriverCalls.DropLink(link), Site.QUICK)
-                .exceptionallyCompose(failure -> state.arming().bindsWriter()
-                        ? CompletableFuture.failedFuture(failure)
-                        : completedFuture(Done.DONE))
-                .thenCompose(dropped -> remove("The link was deleted by " + change.orderedBy() + ".")));
+                .thenApply(news -> news.link() == null)
+                .exceptionallyCompose(failure ->
+                        state.arming().bindsWriter() ? CompletableFuture.failedFuture(failure) : completedFuture(true))
+                .thenCompose(dropped -> dropped
+                        ? remove("The link was deleted by " + change.orderedBy() + ".")
+                        : CompletableFuture.failedFuture(
+                                new NoAnswer("it is cutting its copies; 'twinlog status' there has more"))));
     }
 
     private CompletableFuture<Done> remove(String summary) {

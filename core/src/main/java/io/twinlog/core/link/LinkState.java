@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param term counts, within a generation, each time the writer takes something back: its brokers' right to write, or
  *     the standby's right to be promoted. The standby holds the highest that it has heard of.
  * @param order the flip under way
- * @param change what the writer has yet to agree with the standby
+ * @param change what the writer has yet to agree with the standby; on the other side, what it is cutting its copies for
  */
 public record LinkState(
         long version,
@@ -34,6 +34,11 @@ public record LinkState(
     /** The ticket that leases must now show. From PROMOTING on, the old generation's are sealed. */
     public Ticket ticket() {
         return phase == Phase.PROMOTING ? new Ticket(generation + 1, 0) : new Ticket(generation, term);
+    }
+
+    /** Whether this cluster is cutting copies that leave the link. Its recovery point stands still meanwhile. */
+    public boolean releasing() {
+        return change != null && !phase.writerSide();
     }
 
     public boolean promotable() {

@@ -159,10 +159,14 @@ final class Promises {
 
     private void require(Invariant invariant, SimCluster cluster, Link link, Class<?> step) {
         for (int partition = 0; partition < SimBroker.TOPIC.partitions(); partition++) {
-            if (!stepsDone.contains(new StepDone(cluster.id, link.spec().id(), link.generation(), step, partition))) {
+            if (!isDone(cluster, link, step, partition)) {
                 fail(invariant, cluster.id + " skipped " + step.getSimpleName() + " for partition " + partition);
             }
         }
+    }
+
+    boolean isDone(SimCluster cluster, Link link, Class<?> step, int partition) {
+        return stepsDone.contains(new StepDone(cluster.id, link.spec().id(), link.generation(), step, partition));
     }
 
     Cuts cuts(Image image) {

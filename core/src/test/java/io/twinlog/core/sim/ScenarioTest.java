@@ -3,6 +3,7 @@ package io.twinlog.core.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
@@ -38,6 +39,36 @@ class ScenarioTest {
         assertThat(world.west.brokers)
                 .allMatch(broker ->
                         broker.acceptsWrites() == broker.view.link().phase().takesWrites());
+    }
+
+    @Test
+    void aLinkStaysOnBothSidesUntilTheStandbysLastCopyIsCut() {
+        world.steps.leaderlessUntil = world.clock.millis() + 20_000;
+        world.network.enter(world.east, new Operator.DeleteLink(null, false), (answer, failure) -> {});
+        world.clock.runFor(15_000);
+
+        assertThat(world.west.link().state()).matches(state -> state.releasing() && !state.promotable());
+        assertThat(world.east.brokers).allMatch(SimBroker::acceptsWrites);
+        world.clock.runFor(8_000);
+
+        assertThat(world.west.link()).isNull();
+        assertThat(world.east.link()).isNull();
+    }
+
+    @Test
+    void aNewLinksEpochsAreRaisedThoughItsStandbyHasFallenSilent() {
+        world.network.enter(world.east, new Operator.DeleteLink(null, false), (answer, failure) -> {});
+        world.clock.runFor(5000);
+        world.operator.create(world.east);
+        runUntil(() -> world.east.link() != null);
+
+        world.faults.kill(world.west);
+        world.clock.runFor(1000);
+
+        // Until they are, the writer's partitions refuse every write.
+        assertThat(world.east.link().state().change()).isNotNull();
+        assertThat(world.promises.isDone(world.east, world.east.link(), Store.RaiseEpochs.class, 0))
+                .isTrue();
     }
 
     @Test
