@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import java.util.HashMap;
@@ -17,6 +18,20 @@ final class Copies {
     private static final WriterGroup<CoordinatorRecord> ABSENT = new WriterGroup<>(Map.of(), false, List.of());
 
     private Copies() {}
+
+    /** For a shadow that is not whole: the offsets that were copied earlier stand in for those that it lacks. */
+    static Map<String, WriterGroup<CoordinatorRecord>> overEarlier(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups) {
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        for (String name : shard.names()) {
+            if (shard.isCopy(name)) {
+                Map<Slot, Commit> earlier = new HashMap<>();
+                shard.slots(name).forEach(slot -> earlier.compute(slot, (same, none) -> shard.offset(name, slot)));
+                all.put(name, groups.getOrDefault(name, ABSENT).over(earlier));
+            }
+        }
+        return all;
+    }
 
     /** Replaces all of the link's groups: one that is not given is one that the writer lacks. */
     static void replaceAll(

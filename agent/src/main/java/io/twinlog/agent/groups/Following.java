@@ -7,6 +7,7 @@ import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Phase;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -33,8 +34,8 @@ final class Following {
     private volatile List<String> conflicts = List.of();
     private volatile @Nullable Long currentNanos;
 
-    /** When either part changes, changes alone no longer say how the local groups differ from the writer's. */
-    private record Basis(GroupLedger<CoordinatorRecord> ledger, LinkSpec spec) {}
+    /** When any part changes, changes alone no longer say how the local groups differ from the writer's. */
+    private record Basis(GroupLedger<CoordinatorRecord> ledger, LinkSpec spec, boolean whole) {}
 
     /** @param skipped the groups that are live or were written here, and so must be looked at again */
     private record Outcome(Set<String> skipped, Set<String> live) {}
@@ -93,7 +94,8 @@ final class Following {
 
     private void copy(Link link) {
         GroupLedger<CoordinatorRecord> ledger = reader.ledger();
-        Basis basis = new Basis(ledger, link.spec());
+        // A cluster that rejoins has no earlier copy, only offsets of its own.
+        Basis basis = new Basis(ledger, link.spec(), reader.isWhole() || link.phase() == Phase.REJOINING);
         boolean startOver = !basis.equals(replacedOn);
         Set<String> names = ledger.takeChanged();
         if (!startOver && names.isEmpty() && System.nanoTime() - wroteNanos < REVIEW_NANOS) {
@@ -103,7 +105,8 @@ final class Following {
         Map<String, WriterGroup<CoordinatorRecord>> groups = ledger.copy(names);
         // A write that fails may have landed in part.
         replacedOn = null;
-        Outcome outcome = coordinator.run((shard, records) -> write(shard, groups, startOver, records));
+        Outcome outcome = coordinator.run((shard, records) ->
+                write(shard, basis.whole() ? groups : Copies.overEarlier(shard, groups), startOver, records));
         replacedOn = basis;
         replacedFor = link.spec();
         wroteNanos = System.nanoTime();

@@ -47,8 +47,13 @@ final class Settlement {
         if (reader.describes(cuts.generation() - 1)) {
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
-            rewound = coordinator.run(unlessOpen(Set.of(), (shard, records) -> writeOffsets(shard, groups, records)));
-            installMembers(groups);
+            boolean whole = reader.isWhole();
+            rewound = coordinator.run(unlessOpen(
+                    Set.of(),
+                    (shard, records) ->
+                            writeOffsets(shard, whole ? groups : Copies.overEarlier(shard, groups), records)));
+            // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
+            installMembers(whole ? groups : Map.of());
         } else {
             LOG.warn(
                     "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",

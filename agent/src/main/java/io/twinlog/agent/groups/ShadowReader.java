@@ -6,6 +6,7 @@ import io.twinlog.agent.records.LogTail;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupLedger;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.ShadowExtent;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -34,9 +35,11 @@ final class ShadowReader {
     private final String marks;
     private final Set<String> shareGroups = ConcurrentHashMap.newKeySet();
     private GroupLedger<CoordinatorRecord> ledger = new GroupLedger<>();
+    private ShadowExtent extent = new ShadowExtent();
     private LogTail tail;
     private long nextOffset;
     private boolean reachedEnd;
+    private boolean whole;
 
     ShadowReader(Broker broker, LinkSpec link, int index) {
         this.broker = broker;
@@ -51,6 +54,10 @@ final class ShadowReader {
         LogTail.Chunk chunk = tail.next(reachedEnd ? wait : Duration.ZERO);
         chunk.batches().forEach(this::apply);
         Coverage coverage = broker.service(Coverage.class);
+        // Before the release, so that the ledger has every commit of the point that this was judged by.
+        whole = extent.isWhole(
+                !covers(link, new Position(chunk.nextOffset(), 0)),
+                offset -> coverage.coversEveryCommit(link, inPoint, offset, 0));
         ledger.release(
                 marker -> covers(link, marker),
                 (producerId, marker) ->
@@ -58,8 +65,10 @@ final class ShadowReader {
         if (chunk.restarted() || ledger.isOutdated()) {
             tail = fromStart.get();
             ledger = new GroupLedger<>();
+            extent = new ShadowExtent();
             shareGroups.clear();
             reachedEnd = false;
+            whole = false;
             return false;
         }
         nextOffset = chunk.nextOffset();
@@ -83,6 +92,11 @@ final class ShadowReader {
         return reachedEnd && mark != null && mark.writes(generation);
     }
 
+    /** Whether an offset that the ledger lacks is one that the writer lacks.  */
+    boolean isWhole() {
+        return whole;
+    }
+
     /** True while a new leader of the shadow has yet to learn its high watermark. */
     boolean isShortOfPoint(Link link) {
         return covers(link, new Position(nextOffset, 0));
@@ -98,6 +112,7 @@ final class ShadowReader {
 
     private void apply(RecordBatch batch) {
         for (Record record : batch) {
+            extent.read(record.offset());
             if (batch.isControlBatch()) {
                 ControlRecordType type = ControlRecordType.parse(record.key());
                 ledger.endTransaction(

@@ -52,6 +52,13 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
         return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost);
     }
 
+    /** This group, with earlier offsets wherever it has none. */
+    public WriterGroup<R> over(Map<Slot, Commit> earlier) {
+        Map<Slot, Commit> all = new HashMap<>(earlier);
+        all.putAll(offsets);
+        return new WriterGroup<>(all, transactional, membership);
+    }
+
     public boolean exists() {
         return !offsets.isEmpty() || !membership.isEmpty();
     }
