@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.jspecify.annotations.Nullable;
@@ -78,9 +79,12 @@ public final class ClusterClient {
     private boolean learn(KafkaConnection connection, Duration timeout) {
         long due = nextLearning.get();
         // Only a pinned cluster is trusted to name its brokers: a following listener names the other cluster's too.
-        if (clusterId == null
-                || System.nanoTime() - due < 0
-                || !nextLearning.compareAndSet(due, System.nanoTime() + RELEARN_NANOS)) {
+        if (clusterId == null) {
+            // A proxy accepts connections for a broker that is down, and only an answer shows the difference.
+            connection.build(new ApiVersionsRequest.Builder(), timeout);
+            return false;
+        }
+        if (System.nanoTime() - due < 0 || !nextLearning.compareAndSet(due, System.nanoTime() + RELEARN_NANOS)) {
             return false;
         }
         var cluster = ((DescribeClusterResponse) connection.exchange(
