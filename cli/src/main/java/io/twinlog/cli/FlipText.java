@@ -55,7 +55,10 @@ final class FlipText {
             text.append("No records ").append(were).append(" truncated.\n");
         }
         if (!report.abortedTransactions().isEmpty()) {
-            text.append("\nOpen transactions that %s aborted:\n".formatted(were))
+            String which = report.kind() == Kind.REJOIN
+                    ? "Transactions that had committed here and"
+                    : "Open transactions that";
+            text.append("\n%s %s aborted:\n".formatted(which, were))
                     .append(Text.table(
                             report.abortedTransactions(),
                             ROWS,

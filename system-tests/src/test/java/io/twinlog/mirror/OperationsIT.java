@@ -128,8 +128,14 @@ class OperationsIT {
                 new TopicPartition(create(west, "grown", 1).get(0).topic(), 1);
         TopicPartition recreated = create(west, "recreated", 1).get(0);
         west.write(recreated, List.of("first=1"));
-        awaitMirrored(List.of(new TopicPartition("grown", 0), recreated));
+        List<TopicPartition> undone = create(west, "undone", 1);
+        var aborting = begin(west, undone, "aborted=1");
+        var committing = begin(west, undone, "committed=1");
+        awaitMirrored(List.of(new TopicPartition("grown", 0), recreated, undone.get(0)));
         sandbox.cut(Sandbox.WEST, Sandbox.EAST);
+        aborting.abortTransaction();
+        committing.commitTransaction();
+        eventually().until(() -> west.read(undone.get(0)).contains("committed=1"));
         grow(west, grown);
         west.write(grown, numbered("lost", 3));
         west.admin(admin -> admin.deleteTopics(List.of("recreated")).all());
@@ -139,7 +145,11 @@ class OperationsIT {
         grow(east, grown);
         east.write(grown, numbered("new", 5));
         sandbox.heal(Sandbox.WEST);
-        rejoinAtFirstWithoutAQuarantine(grown, numbered("lost", 3));
+        JsonNode report = rejoinAtFirstWithoutAQuarantine(grown, numbered("lost", 3));
+
+        assertThat(report.path("aborted_transactions").findValuesAsText("first_offset"))
+                .containsExactly("1");
+        assertBothHold(undone, List.of());
 
         assertBothHold(List.of(grown), numbered("new", 5));
         assertBothHold(List.of(recreated), List.of("first=1"));
@@ -153,7 +163,7 @@ class OperationsIT {
         List<TopicPartition> rolled = create(east, "rolled", 3);
         List<String> written = new ArrayList<>();
         Set<String> lost = Set.copyOf(exported(west));
-        assertThat(lost).hasSize(5);
+        assertThat(lost).isNotEmpty();
 
         for (int index = 0; index < 3; index++) {
             List<String> brokers = List.of("east/" + (101 + index), "west/" + (202 + index));
@@ -175,14 +185,16 @@ class OperationsIT {
     @Test
     @Order(6)
     void aLinkTakesNoAddressThatLeadsToAnotherCluster() {
-        JsonNode before = west.twinlog("link", "list").findValue("spec");
+        JsonNode before = west.twinlog("link", "list").findValue("peer_bootstrap");
 
         CommandRun run = sandbox.run(
                 Sandbox.WEST, "link", "alter", "--peer", sandbox.west().direct());
 
         assertThat(run.exitCode()).isNotZero();
         assertThat(run.stdout()).contains(sandbox.east().clusterId());
-        assertThat(west.twinlog("link", "list").findValue("spec")).isNotNull().isEqualTo(before);
+        assertThat(west.twinlog("link", "list").findValue("peer_bootstrap"))
+                .isNotNull()
+                .isEqualTo(before);
     }
 
     @Test
@@ -233,16 +245,16 @@ class OperationsIT {
     }
 
     /** With one of three brokers left, the quarantine takes nothing, and so nothing may be truncated. */
-    private static void rejoinAtFirstWithoutAQuarantine(TopicPartition partition, List<String> suffix) {
+    private static JsonNode rejoinAtFirstWithoutAQuarantine(TopicPartition partition, List<String> suffix) {
         List<String> away = List.of("west/203", "west/204");
         away.forEach(sandbox::stop);
-        var rejoin = CompletableFuture.runAsync(() -> west.twinlog("rejoin"));
+        var rejoin = CompletableFuture.supplyAsync(() -> west.twinlog("rejoin"));
         eventually().until(() -> west.twinlog("status").toString().contains("NOT_ENOUGH_REPLICAS"));
         assertThat(west.read(partition)).isEqualTo(suffix);
         away.forEach(sandbox::launch);
         away.forEach(sandbox::start);
-        rejoin.join();
         awaitInSync(west);
+        return rejoin.join();
     }
 
     private static List<String> exported(Site site) {

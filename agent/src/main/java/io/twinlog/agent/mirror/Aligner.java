@@ -12,6 +12,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +48,8 @@ final class Aligner {
 
     /** The source from which each compacted log was last copied from nothing. */
     private final Map<PartitionId, Origin> origins = new ConcurrentHashMap<>();
+
+    private final Map<PartitionId, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
 
     private record Origin(int sourceBroker, long cleanedBelow) {}
 
@@ -216,6 +220,9 @@ final class Aligner {
     private void apply(Plan plan) {
         Copy copy = plan.copy();
         Leader leader = copy.leader;
+        Set<Long> committing = plan.hasSuffix() && copy.shadow == null
+                ? Logs.firstCommitting(leader.log(), plan.alignment().keepBelow())
+                : Set.of();
         boolean applied = leader.exclusive(
                 () -> copy.mayChange()
                         && leader.log().logEndOffset() == plan.own().end(),
@@ -234,12 +241,32 @@ final class Aligner {
                     plan.alignment());
         }
         if (applied && plan.hasSuffix() && copy.shadow == null) {
+            noteUndone(leader, committing);
             copy.truncated();
         } else if (applied) {
             attach(plan);
         } else {
             copy.postpone(null);
         }
+    }
+
+    /** The truncation has made these transactions open again, and the writer's log aborts them. */
+    private void noteUndone(Leader leader, Set<Long> committing) {
+        undone.put(
+                leader.id(),
+                leader.openBelow(Long.MAX_VALUE).stream()
+                        .filter(producer -> committing.contains(producer.producerId()))
+                        .map(producer -> Cutter.aborted(
+                                leader,
+                                producer.producerId(),
+                                producer.producerEpoch(),
+                                producer.currentTxnStartOffset()))
+                        .toList());
+    }
+
+    /** The transactions whose commit the partition's last truncation on this broker dropped. */
+    List<AbortedTransaction> undone(PartitionId partition) {
+        return undone.getOrDefault(partition, List.of());
     }
 
     /** Returns the plans for which the step succeeded. */

@@ -5,6 +5,7 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.PartitionLag;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +75,10 @@ final class Copy {
         return shadow == null
                 ? leader.id()
                 : new PartitionId(shadow.pointId(), leader.id().index());
+    }
+
+    List<AbortedTransaction> undone() {
+        return owner.aligner().undone(leader.id());
     }
 
     State state() {

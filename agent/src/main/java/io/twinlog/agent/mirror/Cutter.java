@@ -246,7 +246,7 @@ final class Cutter {
         return new Steps.Cut(new Positions(positions), aborted, suffixes);
     }
 
-    private static AbortedTransaction aborted(Leader leader, long producer, int producerEpoch, long firstOffset) {
+    static AbortedTransaction aborted(Leader leader, long producer, int producerEpoch, long firstOffset) {
         return new AbortedTransaction(
                 producer, producerEpoch, leader.name().topic(), leader.name().partition(), firstOffset);
     }

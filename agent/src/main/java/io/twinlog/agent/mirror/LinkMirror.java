@@ -238,6 +238,10 @@ final class LinkMirror {
         return broker.network().peerConnections().dialer();
     }
 
+    Aligner aligner() {
+        return aligner;
+    }
+
     Throttle throttle() {
         return throttle;
     }

@@ -19,6 +19,7 @@ import java.util.Set;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.server.storage.log.FetchIsolation;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Questions about any local replica. */
 final class Logs {
+    private static final int SCAN_BYTES = 1 << 20;
+
     private Logs() {}
 
     /** The link that covers a topic, or whose shadow it is. */
@@ -85,13 +88,36 @@ final class Logs {
                 lineage, Math.min(cleanedBelow.getOrDefault(log.topicPartition(), 0L), lineage.end()), conflict);
     }
 
+    /** The producers whose first marker from an offset on is a commit. */
+    static Set<Long> firstCommitting(UnifiedLog log, long from) {
+        Set<Long> ended = new HashSet<>();
+        Set<Long> committing = new HashSet<>();
+        long next = Math.max(from, log.logStartOffset());
+        for (long before = -1; before < next && next < log.logEndOffset(); ) {
+            before = next;
+            for (RecordBatch batch : read(log, next, SCAN_BYTES)) {
+                if (batch.isControlBatch() && ended.add(batch.producerId()) && isCommit(batch)) {
+                    committing.add(batch.producerId());
+                }
+                next = batch.nextOffset();
+            }
+        }
+        return committing;
+    }
+
+    private static boolean isCommit(RecordBatch control) {
+        var marker = control.iterator();
+        return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
+    }
+
     private static @Nullable RecordBatch batchFrom(UnifiedLog log, long offset) {
+        var batches = read(log, offset, 1).iterator();
+        return batches.hasNext() ? batches.next() : null;
+    }
+
+    private static Iterable<? extends RecordBatch> read(UnifiedLog log, long offset, int bytes) {
         try {
-            var batches = log.read(offset, 1, FetchIsolation.LOG_END, true)
-                    .records
-                    .batches()
-                    .iterator();
-            return batches.hasNext() ? batches.next() : null;
+            return log.read(offset, bytes, FetchIsolation.LOG_END, true).records.batches();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

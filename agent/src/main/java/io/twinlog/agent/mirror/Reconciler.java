@@ -72,7 +72,12 @@ final class Reconciler {
         List<Suffix> suffixes = broker.service(Quarantine.class).saved(link.name(), link.generation()).stream()
                 .filter(suffix -> names.contains(new TopicPartition(suffix.topic(), suffix.partition())))
                 .toList();
-        return new Steps.Reconciled(aligned.keySet().stream().map(Leader::id).collect(Collectors.toSet()), suffixes);
+        return new Steps.Reconciled(
+                aligned.keySet().stream().map(Leader::id).collect(Collectors.toSet()),
+                suffixes,
+                copies.apply(link).stream()
+                        .flatMap(copy -> copy.undone().stream())
+                        .toList());
     }
 
     /** The part of the writer's log that earlier generations wrote, which can no longer grow. */

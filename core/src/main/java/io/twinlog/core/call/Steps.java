@@ -68,8 +68,13 @@ public interface Steps {
     /**
      * @param done the partitions that are reconciled
      * @param suffixes what they dropped; {@code History} holds the same, also across a leader change
+     * @param undone the transactions that began below a suffix and had committed in it
      */
-    record Reconciled(Set<PartitionId> done, List<Suffix> suffixes) {}
+    record Reconciled(Set<PartitionId> done, List<Suffix> suffixes, List<AbortedTransaction> undone) {
+        public Reconciled(Set<PartitionId> done, List<Suffix> suffixes) {
+            this(done, suffixes, List.of());
+        }
+    }
 
     /** To each broker in REJOINING: its coordinators' groups have been replaced by the writer's. */
     record ReconcileGroups(LinkVersion link) implements Call<Coordinated> {}

@@ -71,6 +71,7 @@ final class Rejoin {
             Consumer<Steps.Reconciled> collect = answer -> {
                 done.addAll(answer.done());
                 found.suffixes.addAll(answer.suffixes());
+                found.aborted.addAll(answer.undone());
             };
             Steps.ReconcilePartitions step = new Steps.ReconcilePartitions(link.at(), false);
             return Rounds.ask(job.site, step, Site.LONG, collect, () -> done.containsAll(partitions));

@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param partitions the cut of each partition, after a switchover or a failover
  * @param suffixes what was dropped and quarantined
+ * @param abortedTransactions what was open at the cut; in a rejoin, those of them that had committed here
  * @param pending the partitions that stay closed, as topic-index
  * @param rewoundGroups the groups that had read records beyond the cut
  * @param phaseMs how long each phase took, in order
