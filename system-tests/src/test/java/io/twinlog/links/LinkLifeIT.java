@@ -375,7 +375,9 @@ class LinkLifeIT {
                     .electLeaders(ElectionType.PREFERRED, Set.of(new TopicPartition("risky", 0)))
                     .partitions()
                     .get();
-            assertThat(west.describe("risky").partitions().get(0).leader().id()).isEqualTo(replicas.get(1));
+            // The next try may already hand it on to the preferred replica, so only the log shows who led first.
+            assertThat(Files.readString(sandbox.west().controllers().get(0).output()))
+                    .containsPattern("change for risky-0 .* leader: -1 -> " + replicas.get(1));
         });
         eventually(() -> assertThat(west.end("risky", 0).offset()).isEqualTo(3));
     }
