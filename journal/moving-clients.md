@@ -41,6 +41,11 @@ A coordinator's request is never kept. Its client may repeat it, and a late EndT
   idle sockets to it. The new writer now lists only a peer that it has heard since its promotion. This was found while
   looking for why one producer was held for over a minute after a silent failover; that cause was not established. In another
   run a client's log showed it picking three frozen bootstrap servers in a row, at 5 s each.
+- **With equal node IDs, librdkafka's transactional producer sometimes never came back**: once in four runs of
+  `RunningClientsIT`, and four of four producers with one frozen broker a side. My reading, from its behaviour and not its
+  source, is that it keeps its coordinator's old address while look-ups give the same node ID. Failing only the first look-up
+  moved one of the four within 29 s. Failing every other one moved eight of eight, in about 8 s. The test's own failure was
+  not reproduced, so the same cause there is an inference.
 
 ## Keeping a listener to its link
 

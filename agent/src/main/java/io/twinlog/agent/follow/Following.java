@@ -29,6 +29,7 @@ public final class Following implements Component {
     private final WaitingRoom room;
     private final Dismissals dismissals;
     private final Directions directions;
+    private final StaleCoordinators staleCoordinators;
     private final Map<UUID, Watch> watches = new ConcurrentHashMap<>();
 
     public Following(Broker broker) {
@@ -38,6 +39,7 @@ public final class Following implements Component {
         room = new WaitingRoom(broker.requests(), broker.threads().loop("waiting-room"));
         dismissals = new Dismissals(broker.requests(), watching);
         directions = new Directions(broker.requests().apis());
+        staleCoordinators = new StaleCoordinators(broker);
         for (ApiKeys api : ApiKeys.values()) {
             broker.requests().before(api, this::intercept);
         }
@@ -74,6 +76,10 @@ public final class Following implements Component {
         if (request.body() instanceof ApiVersionsRequest hello) {
             dismissals.greeted(request, route.servesReads());
             return greet(request, hello.data(), link, route);
+        }
+        if ((route == Route.HERE || route == Route.PEER)
+                && staleCoordinators.failEveryOther(request, link, watch(link).peer())) {
+            return true;
         }
         if (route.servesReads()) {
             return route == Route.PAUSED && request.header().apiKey() == ApiKeys.PRODUCE && await(request, route);

@@ -99,7 +99,7 @@ public final class SequenceGaps implements Component {
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
     }
 
-    static boolean isJava(RequestContext client) {
+    public static boolean isJava(RequestContext client) {
         return JAVA_CLIENT.equals(client.clientInformation.softwareName());
     }
 
