@@ -1,18 +1,17 @@
 package io.twinlog.agent.follow;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.network.Request;
 
 import io.twinlog.agent.broker.Broker;
-import java.util.Collections;
-import io.twinlog.core.link.Link;
-import java.util.List;
-import io.twinlog.core.producers.Recent;
 import io.twinlog.agent.producers.SequenceGaps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Recent;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
-
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.network.Request;
 
 /**
  * librdkafka takes its transaction coordinator's address from its own broker list, which may still be the old cluster's,
@@ -50,6 +49,9 @@ final class StaleCoordinators {
     }
 
     private boolean mayShareIds(List<Node> theirs) {
-        return theirs.isEmpty() || !Collections.disjoint(broker.registeredBrokers(), theirs.stream().map(Node::id).toList());
+        return theirs.isEmpty()
+                || !Collections.disjoint(
+                        broker.registeredBrokers(),
+                        theirs.stream().map(Node::id).toList());
     }
 }
