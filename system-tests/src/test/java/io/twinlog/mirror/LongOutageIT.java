@@ -1,0 +1,111 @@
+package io.twinlog.mirror;
+
+import static io.twinlog.mirror.Site.eventually;
+import static io.twinlog.mirror.Site.numbered;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The standby is away for so long that the writer compacts its group offsets, and is needed before it has caught up. */
+class LongOutageIT {
+    private static final TopicPartition OFFSETS = new TopicPartition("__consumer_offsets", 0);
+    private static final String GROUP = "pipeline";
+
+    @Test
+    void aGroupKeepsItsLastCoveredOffsetThoughTheWriterCompactedItAway(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        SandboxOptions options = new SandboxOptions()
+                .internalPartitions(1)
+                .setting("log.cleaner.backoff.ms", "200")
+                .jvmOption("-Dtwinlog.cleaning.hold.ms=5000");
+        try (Sandbox sandbox = Sandbox.up(folder, options);
+                var producer = new Site(sandbox, Sandbox.EAST).producer(Map.of("transactional.id", GROUP))) {
+            Site east = new Site(sandbox, Sandbox.EAST);
+            Site west = new Site(sandbox, Sandbox.WEST);
+            TopicPartition input = east.create("input", Map.of(), 101, 102, 103);
+            TopicPartition output = east.create("output", Map.of("min.insync.replicas", "1"), 101);
+            east.write(input, numbered("in", 9));
+            compactOften(east);
+            producer.initTransactions();
+            process(producer, input, 3, output);
+            eventually().until(() -> Long.valueOf(3).equals(committed(west, GROUP, input)));
+
+            east.twinlog("link", "pause");
+            process(producer, input, 6, output);
+            long replacedBelow = east.offset(OFFSETS, OffsetSpec.latest());
+            eventually().until(() -> {
+                commit(east, "other", input, 1);
+                return cleanedBelow(east) > replacedBelow;
+            });
+            commit(east, "other", input, 2);
+            // Without its output, the second transaction cannot become part of a recovery point.
+            sandbox.stop("west/" + west.describe(output).leader().id());
+            east.twinlog("link", "resume");
+            eventually().until(() -> Long.valueOf(2).equals(committed(west, "other", input)));
+
+            assertThat(committed(west, GROUP, input)).isEqualTo(3);
+            sandbox.cut(Sandbox.EAST, Sandbox.WEST);
+            west.twinlog("failover");
+            assertThat(committed(west, GROUP, input)).isEqualTo(3);
+            assertThat(committed(west, "other", input)).isEqualTo(2);
+        }
+    }
+
+    private static void compactOften(Site site) {
+        List<AlterConfigOp> changes = List.of(
+                new AlterConfigOp(new ConfigEntry("segment.ms", "200"), AlterConfigOp.OpType.SET),
+                new AlterConfigOp(new ConfigEntry("min.cleanable.dirty.ratio", "0"), AlterConfigOp.OpType.SET));
+        site.admin(admin -> admin.incrementalAlterConfigs(
+                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, OFFSETS.topic()), changes))
+                .all());
+    }
+
+    private static long cleanedBelow(Site site) throws IOException {
+        Path logs = site.replica(OFFSETS, site.describe(OFFSETS).leader().id())
+                .folder()
+                .getParent();
+        String prefix = OFFSETS.topic() + " 0 ";
+        return Files.readAllLines(logs.resolve("cleaner-offset-checkpoint")).stream()
+                .filter(line -> line.startsWith(prefix))
+                .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+                .sum();
+    }
+
+    @SuppressWarnings("removal")
+    private static void process(
+            KafkaProducer<String, String> producer, TopicPartition input, long upTo, TopicPartition output) {
+        producer.beginTransaction();
+        Site.send(producer, output, "result=" + upTo);
+        producer.sendOffsetsToTransaction(Map.of(input, new OffsetAndMetadata(upTo)), new ConsumerGroupMetadata(GROUP));
+        producer.commitTransaction();
+    }
+
+    private static void commit(Site site, String group, TopicPartition partition, long offset) {
+        site.admin(admin -> admin.alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(offset)))
+                .all());
+    }
+
+    private static Long committed(Site site, String group, TopicPartition partition) {
+        OffsetAndMetadata stored = site.admin(
+                        admin -> admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+                .get(partition);
+        return stored == null ? null : stored.offset();
+    }
+}
