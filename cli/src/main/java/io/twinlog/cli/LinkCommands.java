@@ -7,12 +7,14 @@ import io.twinlog.core.call.Operator.DeleteLink;
 import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.Operator.ListLinks;
+import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +32,8 @@ import picocli.CommandLine.Option;
             LinkCommands.Pause.class,
             LinkCommands.Resume.class,
             LinkCommands.AcceptTopicDeletion.class,
-            LinkCommands.Delete.class
+            LinkCommands.Delete.class,
+            LinkCommands.Reopen.class
         })
 final class LinkCommands {
     @Command(
@@ -260,7 +263,31 @@ final class LinkCommands {
             String name = cluster.ask(new DescribeLink(options.link())).link().name();
             confirmation.ask("Remove link '" + name + "' and end its protection?");
             cluster.order(new DeleteLink(name, vouchPeerDead));
-            output.result(Map.of("deleted", name), () -> "Link '" + name + "' is deleted.");
+            output.result(
+                    Map.of("deleted", name),
+                    () -> "Link '" + name
+                            + "' is deleted. On the cluster that did not write, its following listeners stay closed until 'link reopen-listeners'.");
+        }
+    }
+
+    @Command(
+            name = "reopen-listeners",
+            description = "Let a former standby serve clients on the listeners that followed a deleted link.",
+            footer = "  twinlog link reopen-listeners --bootstrap-server west-1:9092")
+    static final class Reopen extends ClusterCommand {
+        @Mixin
+        Confirmation confirmation;
+
+        @Override
+        protected void run(Remote cluster) {
+            confirmation.ask("Have the other cluster's applications all restarted without this cluster's addresses?");
+            Set<String> reopened =
+                    cluster.order(new ClosedListeners.ReopenListeners()).names();
+            output.result(
+                    Map.of("reopened", reopened),
+                    () -> reopened.isEmpty()
+                            ? "No listener was closed."
+                            : "Reopened " + String.join(", ", reopened) + ".");
         }
     }
 }

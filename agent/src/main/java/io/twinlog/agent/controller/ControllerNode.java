@@ -5,6 +5,7 @@ import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class ControllerNode {
         MirrorAccess access = new MirrorAccess(log);
         serve(Store.ReadLinks.class, call -> store.read());
         serve(Store.CommitLink.class, store::commit);
+        serve(ClosedListeners.ReopenListeners.class, call -> store.reopenListeners());
         serve(Store.RaiseEpochs.class, epochs::raise);
         serve(Store.BumpEpochs.class, epochs::bump);
         serve(ControllerCalls.MirrorAccess.class, access::apply);

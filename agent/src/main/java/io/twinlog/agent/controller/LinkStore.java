@@ -3,15 +3,19 @@ package io.twinlog.agent.controller;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import io.twinlog.core.sync.LinkRules;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
@@ -72,13 +76,44 @@ final class LinkStore {
                 AgentFeature.release(batch);
             }
         }
-        StateCodec.changes(log.quorum().settings(LinkView.STATE), commit)
-                .forEach((key, value) -> batch.add(new ConfigRecord()
-                        .setResourceType(LinkView.STATE.type().id())
-                        .setResourceName(LinkView.STATE.name())
-                        .setName(key)
-                        .setValue(value.isEmpty() ? null : value)));
+        write(StateCodec.changes(log.quorum().settings(LinkView.STATE), commit), batch);
+        if (!Objects.equals(current, next)) {
+            write(closedListeners().after(current, next), batch);
+        }
         return new Store.Committed(true, next);
+    }
+
+    /** Answers with those that were closed. */
+    CompletableFuture<ClosedListeners> reopenListeners() {
+        return log.write("ReopenListeners", batch -> {
+                    ClosedListeners closed = closedListeners();
+                    write(ClosedListeners.NONE, batch);
+                    return closed;
+                })
+                .thenApply(MetadataLog.Written::answer);
+    }
+
+    private ClosedListeners closedListeners() {
+        return StateCodec.attachment(log.quorum().settings(LinkView.STATE), ClosedListeners.OWNER, ClosedListeners.KEY)
+                .map(json -> Json.read(json, ClosedListeners.class))
+                .orElse(ClosedListeners.NONE);
+    }
+
+    private void write(ClosedListeners closed, Batch batch) {
+        write(
+                StateCodec.changes(
+                        log.quorum().settings(LinkView.STATE),
+                        ClosedListeners.OWNER,
+                        Map.of(ClosedListeners.KEY, closed.names().isEmpty() ? "" : Json.write(closed))),
+                batch);
+    }
+
+    private static void write(Map<String, String> settings, Batch batch) {
+        settings.forEach((key, value) -> batch.add(new ConfigRecord()
+                .setResourceType(LinkView.STATE.type().id())
+                .setResourceName(LinkView.STATE.name())
+                .setName(key)
+                .setValue(value.isEmpty() ? null : value)));
     }
 
     /** Every node decodes what is stored, so nothing is stored that it could not. */

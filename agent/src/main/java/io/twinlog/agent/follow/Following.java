@@ -5,9 +5,12 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Listeners;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Route;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,9 +23,13 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.network.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves the clients of following listeners to whichever cluster writes their link. */
 public final class Following implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(Following.class);
+
     private final Broker broker;
     private final Listeners listeners;
     private final Loop watching;
@@ -51,16 +58,31 @@ public final class Following implements Component {
             stranding.peerCalled(call.link(), caller);
             return layouts.describe(call);
         });
+        broker.calls()
+                .serveAsync(
+                        ClosedListeners.ReopenListeners.class,
+                        Access.OPERATE,
+                        (call, caller) -> broker.network().call(Address.CONTROLLER, call, Duration.ofSeconds(10)));
         broker.health().register((link, report) -> report.problems().addAll(stranding.problems(link, watch(link))));
     }
 
     @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        if (!closed(view).names().isEmpty() && !closed(view).equals(closed(previous))) {
+            LOG.warn(
+                    "Listeners {} followed a deleted link and serve nobody; once no application of the other cluster knows them, run 'twinlog link reopen-listeners'",
+                    closed(view).names());
+        }
         watches.keySet()
                 .retainAll(view.links().stream().map(link -> link.spec().id()).toList());
         view.links().stream()
                 .filter(link -> !link.spec().followingListeners().isEmpty())
                 .forEach(this::watch);
+    }
+
+    private static ClosedListeners closed(LinkView view) {
+        return view.attachment(ClosedListeners.OWNER, ClosedListeners.KEY, ClosedListeners.class)
+                .orElse(ClosedListeners.NONE);
     }
 
     private Watch watch(Link link) {
@@ -70,7 +92,11 @@ public final class Following implements Component {
     private boolean intercept(Request request) {
         Link link = listeners.followed(request);
         if (link == null) {
-            return false;
+            boolean closed = closed(broker.view()).includes(Directions.listener(request));
+            if (closed) {
+                dismissals.hangUp(request);
+            }
+            return closed;
         }
         Route route = watch(link).route(link);
         if (request.body() instanceof ApiVersionsRequest hello) {

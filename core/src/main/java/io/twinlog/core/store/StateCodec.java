@@ -80,6 +80,11 @@ public final class StateCodec {
         if (next == null) {
             attachmentNames(settings, link).forEach(name -> values.put(name, ""));
         }
+        return changes(settings, link, values);
+    }
+
+    /** The settings that change when these attachments are stored. Empty JSON removes one. */
+    public static Map<String, String> changes(Map<String, String> settings, String link, Map<String, String> values) {
         Map<String, String> changes = new TreeMap<>();
         values.forEach((name, json) -> {
             int piece = 0;

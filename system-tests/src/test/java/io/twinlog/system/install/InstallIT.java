@@ -3,6 +3,7 @@ package io.twinlog.system.install;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Installation;
 import io.twinlog.lab.sandbox.Node;
@@ -67,6 +68,13 @@ class InstallIT {
             assertThat(traffic.values(sandbox.east().direct(), TOPIC))
                     .isNotEmpty()
                     .isEqualTo(acknowledged);
+
+            // The producer knew west's brokers, and must not have taken the copy there for the original.
+            assertThat(sandbox.twinlog("west", "link", "reopen-listeners").path("reopened"))
+                    .map(JsonNode::asText)
+                    .containsExactly(Node.CLIENTS);
+            List<String> copy = traffic.values(sandbox.west().clients(), TOPIC);
+            assertThat(copy).isNotEmpty().isEqualTo(acknowledged.subList(0, copy.size()));
         }
     }
 

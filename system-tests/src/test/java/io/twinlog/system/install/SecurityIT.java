@@ -77,6 +77,7 @@ class SecurityIT {
             "CreateLink",
             "AlterLink",
             "DeleteLink",
+            "ReopenListeners",
             "StartFlip",
             "ContinueAlone",
             "AcceptDeletion",
