@@ -60,6 +60,9 @@ considered and not built: at Kestrel's 33 records a second a partition, a poll b
   the fault. Each now has its own narrow allowance, with a test on either side of it.
 - Two faults of the drill's own clients looked like broken P3: a light group took a partition's error in an offset fetch for
   "no offset", and a resuming group asked for its offsets while its last commit was under way.
+- At 2,000 partitions light groups were 9 to 38 s late after flips, and on a starved machine some never started. Their
+  offset fetches queued behind other groups' commits on a shared connection. With those fetches first and one commit in
+  flight, the last of 110 light groups was within 0.7 s of the median in six flips of 600 partitions.
 - Two figures were wrong at first. The write gap took in an idle partition's silence before the probes began (27.8 s), and
   lag took in the time in which there was no standby.
 
