@@ -25,7 +25,7 @@ public final class Listeners {
 
     public @Nullable Link followed(String listener) {
         // Redirecting the brokers' own requests would stop replication.
-        if (listener.equals(interBroker)) {
+        if (isInterBroker(listener)) {
             return null;
         }
         for (Link link : broker.view().links()) {
@@ -36,6 +36,10 @@ public final class Listeners {
             }
         }
         return null;
+    }
+
+    public boolean isInterBroker(String listener) {
+        return listener.equals(interBroker);
     }
 
     /** The listeners that do follow a link, by the names that Kafka gives them. */

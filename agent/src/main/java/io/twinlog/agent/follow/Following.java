@@ -92,7 +92,8 @@ public final class Following implements Component {
     private boolean intercept(Request request) {
         Link link = listeners.followed(request);
         if (link == null) {
-            boolean closed = closed(broker.view()).includes(Directions.listener(request));
+            String listener = Directions.listener(request);
+            boolean closed = closed(broker.view()).includes(listener) && !listeners.isInterBroker(listener);
             if (closed) {
                 dismissals.hangUp(request);
             }
