@@ -40,3 +40,9 @@ transaction log's leader epochs rise with the bands, and where they have not, th
   same drill, on a machine at load 160, the slowest of 40 producers then committed after 19 s, and used the new protocol.
 - **A failover never ended** with the recovery point switched off for a test. Settling waited for the shadow to reach a point
   that was infinite. The wait is now bounded, and `check` names a coordinator that has not settled.
+- **An old-protocol producer hung for good** after about one switchover in 15. The cut had aborted its transaction with markers
+  of the next epoch, yet it went on at the old one, and its coordinator could never write a marker. By the code: an abort
+  decided at the fence waits, the old writer completes it without markers once it has handed over, and the shadow, still
+  mirrored for 60 ms in that run, shows an idle ID. A commit decided that late would have been reported as kept. Now an entry
+  past the final point counts as interrupted, and so does every producer ID that the cut aborted, whatever its entry says.
+  The race was not reproduced. The report's aborted transactions also included ones that had ended long before the cut.

@@ -78,7 +78,8 @@ final class Internals {
         List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());
         for (Object transaction : aborted) {
             long first = (Long) run(() -> get(transaction, "firstOffset"));
-            if (first < offset) {
+            // Kafka lists the aborts of the whole segment, also those that ended before the offset.
+            if (first < offset && (Long) run(() -> get(transaction, "lastOffset")) >= offset) {
                 firstOffsets.put((Long) run(() -> get(transaction, "producerId")), first);
             }
         }

@@ -15,6 +15,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.HashSet;
@@ -63,7 +64,8 @@ public final class Handover implements Component {
         broker.health().register(this::report);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
-            return onEachShard(shard -> Futures.await(settled(link, shard, call.lossy())), List::of);
+            return onEachShard(
+                    shard -> Futures.await(settled(link, shard, call.lossy(), call.abortedProducers())), List::of);
         });
         broker.calls().serve(Steps.RetireTransactions.class, Access.NODE, (call, caller) -> {
             Retirement retirement = new Retirement(broker, broker.awaitLink(call.link()));
@@ -89,15 +91,17 @@ public final class Handover implements Component {
     boolean isSettled(Link link, String transactionalId) {
         int partition = Shard.coordinator(broker).partitionFor(transactionalId);
         try {
-            boolean lossy = cuts(broker.view(), link).map(Cuts::lossy).orElse(true);
-            CompletableFuture<Void> done = settled(link, Shard.loaded(broker, partition), lossy);
+            Optional<Cuts> cuts = cuts(broker.view(), link);
+            boolean lossy = cuts.map(Cuts::lossy).orElse(true);
+            Set<Long> aborted = cuts.map(Cuts::abortedProducers).orElse(Set.of());
+            CompletableFuture<Void> done = settled(link, Shard.loaded(broker, partition), lossy, aborted);
             return done.isDone() && !done.isCompletedExceptionally();
         } catch (NoAnswer e) {
             return false;
         }
     }
 
-    private CompletableFuture<Void> settled(Link link, Shard shard, boolean lossy) {
+    private CompletableFuture<Void> settled(Link link, Shard shard, boolean lossy, Set<Long> aborted) {
         int band = link.state().localBand();
         return settlings
                 .compute(
@@ -111,12 +115,12 @@ public final class Handover implements Component {
                                         band,
                                         shard.epoch(),
                                         CompletableFuture.runAsync(
-                                                () -> settle(link, shard, lossy),
+                                                () -> settle(link, shard, lossy, aborted),
                                                 broker.threads().workers())))
                 .done();
     }
 
-    private void settle(Link link, Shard shard, boolean lossy) {
+    private void settle(Link link, Shard shard, boolean lossy, Set<Long> aborted) {
         Coverage coverage = broker.service(Coverage.class);
         PartitionId partition = new PartitionId(Shadow.TRANSACTIONS.pointId(), shard.index);
         ShadowedIds.Contents theirs = readUpToPoint(link, partition, coverage);
@@ -136,10 +140,14 @@ public final class Handover implements Component {
                 return ours == null ? null : ours.with(ours.id().unconfirmed());
             }
             Entry last = ours == null || logged.entry().id().supersedes(ours.id()) ? logged.entry() : ours;
-            boolean survived = !lossy
-                    || coverage.coversCommit(
-                            link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch());
-            return last.with(last.id().carried(exact, survived));
+            // The shadow runs on past a switchover's final point too.
+            boolean survived = lossy
+                    ? coverage.coversCommit(
+                            link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch())
+                    : coverage.covers(link, partition, logged.offset(), logged.leaderEpoch());
+            TransactionalId id = last.id();
+            return last.with(
+                    aborted.contains(id.producerId()) ? id.abortedByCut(exact, survived) : id.carried(exact, survived));
         });
     }
 

@@ -99,7 +99,8 @@ public interface Steps {
     record SettleGroups(LinkVersion link, Cuts cuts) implements Call<Coordinated> {}
 
     /** To each broker after the cuts: its coordinators know the old writer's transactional IDs. */
-    record SettleTransactions(LinkVersion link, boolean lossy) implements Call<Coordinated> {}
+    record SettleTransactions(LinkVersion link, boolean lossy, Set<Long> abortedProducers)
+            implements Call<Coordinated> {}
 
     /**
      * @param done the partitions of the coordinator's topic for which the step is complete

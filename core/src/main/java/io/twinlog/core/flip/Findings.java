@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What the brokers reported during a flip. Steps are repeated, so the same finding may come twice. */
 final class Findings {
@@ -42,6 +43,11 @@ final class Findings {
 
     /** The cuts so far. The rest of the partitions are pending. */
     Cuts toCuts(int generation, boolean lossy, Set<PartitionId> partitions) {
-        return new Cuts(generation, lossy, new Positions(new HashMap<>(cuts)), uncut(partitions));
+        return new Cuts(
+                generation,
+                lossy,
+                new Positions(new HashMap<>(cuts)),
+                uncut(partitions),
+                aborted.stream().map(AbortedTransaction::producerId).collect(Collectors.toSet()));
     }
 }

@@ -116,7 +116,8 @@ final class Promotion {
     }
 
     private CompletableFuture<Cuts> settle(Cuts cuts) {
-        Steps.SettleTransactions transactions = new Steps.SettleTransactions(link.at(), cuts.lossy());
+        Steps.SettleTransactions transactions =
+                new Steps.SettleTransactions(link.at(), cuts.lossy(), cuts.abortedProducers());
         return settleGroups(cuts)
                 .thenCombine(
                         briefly(PATIENCE, Rounds.coordinators(job.site, transactions, ended -> {})),

@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -8,8 +9,18 @@ import java.util.Set;
  * @param generation the generation that begins here
  * @param lossy whether records may have been lost: true after a failover
  * @param pending partitions that could not be cut yet, and stay closed
+ * @param abortedProducers the producer IDs whose epochs the cuts' markers have fenced
  */
-public record Cuts(int generation, boolean lossy, Positions positions, Set<PartitionId> pending) {
+public record Cuts(
+        int generation, boolean lossy, Positions positions, Set<PartitionId> pending, Set<Long> abortedProducers) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
+
+    public Cuts {
+        abortedProducers = Objects.requireNonNullElse(abortedProducers, Set.of());
+    }
+
+    public Cuts(int generation, boolean lossy, Positions positions, Set<PartitionId> pending) {
+        this(generation, lossy, positions, pending, Set.of());
+    }
 }

@@ -53,7 +53,8 @@ public record TransactionalId(
             Interruption earlier = mark.interruption();
             return closed(new Interruption(earlier.liveFrom(), earlier.committed(), earlier.anyProducer() || !exact));
         }
-        if (exact && isIdle()) {
+        // An old writer ends its transactions without markers once it has handed over, and the shadow may show that.
+        if (exact && survived && isIdle()) {
             return with(new Marking(Marking.CARRIED, null));
         }
         boolean ended = state != State.EMPTY && state != State.OPEN;
@@ -61,6 +62,11 @@ public record TransactionalId(
                 (short) (ended && epochPerTransaction ? producerEpoch - 1 : producerEpoch),
                 state == State.COMMITTED && (survived || mark != null),
                 !exact && producerEpoch >= NEARLY_USED_UP));
+    }
+
+    /** As {@link #carried}, for a producer whose epoch a marker of the cut has fenced, whatever this entry shows. */
+    public TransactionalId abortedByCut(boolean exact, boolean survived) {
+        return carried(exact && !isIdle(), survived);
     }
 
     /** This entry of this cluster's own, whose last commit may have been cut off. */

@@ -36,6 +36,23 @@ class TransactionalIdTest {
         assertThat(carried.standing(ID, (short) 6)).isEqualTo(Standing.MUST_ABORT);
     }
 
+    @Property(seed = "1")
+    void anEndPastASwitchoversFinalPointMustAbort(@ForAll State state, @ForAll boolean perTransaction) {
+        TransactionalId carried = entry(5, state, perTransaction).carried(true, false);
+
+        assertThat(carried.producerEpoch()).isEqualTo(CLOSED_EPOCH);
+        assertThat(carried.standing(ID, (short) 5)).isEqualTo(Standing.MUST_ABORT);
+        assertThat(carried.standing(ID, (short) 4)).isNotEqualTo(Standing.COMMITTED);
+    }
+
+    @Property(seed = "1")
+    void noEpochThatTheCutFencedGoesOn(@ForAll State state, @ForAll boolean perTransaction, @ForAll boolean exact) {
+        TransactionalId carried = entry(5, state, perTransaction).abortedByCut(exact, true);
+
+        assertThat(carried.producerEpoch()).isEqualTo(CLOSED_EPOCH);
+        assertThat(carried.standing(ID, (short) 5)).isNotEqualTo(Standing.FENCED);
+    }
+
     @Test
     void aTransactionThatOutlastsTheDrainMustAbort() {
         assertThat(entry(5, State.OPEN, false).carried(true, true).standing(ID, (short) 5))

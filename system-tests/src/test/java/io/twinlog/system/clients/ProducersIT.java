@@ -188,6 +188,10 @@ class ProducersIT {
         KafkaProducer<String, String> idle = transactor("idle");
         KafkaProducer<String, String> open = transactor("open");
         commit(sleeper, "sleeper before");
+        // An abort that ended before the cut is none of the cut's.
+        idle.beginTransaction();
+        send(idle, TRANSFERS, "idle, aborted");
+        idle.abortTransaction();
         commit(idle, "idle before");
         open.beginTransaction();
         send(open, TRANSFERS, "open, first half");
