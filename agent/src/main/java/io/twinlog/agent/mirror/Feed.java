@@ -127,7 +127,7 @@ final class Feed {
                 // All feeds keep one beat, so that their answers come together and followers fetch them at once.
                 long due = (Math.floorDiv(sentNanos, PACE_NANOS) + 1) * PACE_NANOS;
                 long untilDue = backlog ? 0 : due - System.nanoTime();
-                boolean room = stream.canSend() && stream.inFlight() < mostInFlight(depth);
+                boolean room = stream.canSend() && stream.inFlight() < (idle ? Math.min(depth, IDLE_IN_FLIGHT) : depth);
                 if (room && untilDue <= 0) {
                     send(connection, version);
                 } else if (stream.inFlight() > 0) {
@@ -138,14 +138,6 @@ final class Feed {
                 }
             }
         }
-    }
-
-    /** A backlog gets one more than the line holds, so that the next answer travels while this one is appended. */
-    private int mostInFlight(int depth) {
-        if (backlog) {
-            return depth + 1;
-        }
-        return idle ? Math.min(depth, IDLE_IN_FLIGHT) : depth;
     }
 
     private static long timeExchange(KafkaConnection connection) {
