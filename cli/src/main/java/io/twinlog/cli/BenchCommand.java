@@ -54,14 +54,14 @@ final class BenchCommand extends Narrated {
     @Option(
             names = "--seconds",
             paramLabel = "N",
-            defaultValue = "5",
+            defaultValue = "4",
             description = "The length of each steady measurement.")
     int seconds;
 
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            defaultValue = "45",
+            defaultValue = "30",
             description = "Steady traffic before any measurement.")
     int warmUpSeconds;
 

@@ -1,0 +1,72 @@
+# Measuring beside MirrorMaker 2
+
+## Problem
+
+Four targets are ratios to MirrorMaker 2 or to stock Kafka. Our first MirrorMaker figures came from a busy machine, and
+its CPU a GB fell threefold or more as the JVMs warmed. So a fair ratio needs one run, the same records and the same warmth.
+
+## How `twinlog bench` compares
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A pair of clusters for each contender, warmed together and measured in turn | One pair, reused | Whoever went last would have the warmest brokers, and the stock pair must have no agent |
+| Both mirrors read through the relay, which is not counted | MirrorMaker reading directly | The same path, and `--rtt-ms` delays both |
+| Twinlog is held by pausing the link, MirrorMaker by freezing its process | Restarting either | No JVM's start is timed. It favours MirrorMaker, which keeps its connections while Twinlog aligns every partition again |
+| Catch-up is set against MirrorMaker's better setting | One setting | The two differ little there, and neither always wins |
+
+The first trial hung on a writer that had no link yet: one producer was refused sequence 0 for good, on a topic created
+a moment before. It looks like a new leader that refused the first batch and took the second. The benchmark now waits
+for leaders, and it has not recurred.
+
+## Catch-up
+
+All runs were on one otherwise idle 32-core machine, with the data in `/dev/shm`.
+
+With a backlog of 1.2 GB the ratio was 1.56, 2.50 and 1.92. The first record took 170 to 310 ms of a catch-up of 0.6 to
+1.5 s, against 90 to 200 ms for MirrorMaker. In the worst run, the first on a fresh machine, the system time of
+Twinlog's standby was more than twice that of the others.
+
+On a short line a feed has one fetch in flight, so the writer and the standby take turns. We guessed that this was the
+limit, and tried one more in flight during a backlog. The two commits ran in turn, with two catch-ups of 2 GB in each run:
+
+| | One in flight | One more |
+|---|---|---|
+| Twinlog, MB/s | 1,050 and 1,212; 2,112 and 1,712; 2,205 and 2,250 | 2,053 and 2,122; 2,215 and 2,034; 2,155 and 1,857 |
+| `catch_up_ratio` | 2.09, 2.42, 2.76 | 2.68, 2.84, 2.56 |
+| `catch_up_cpu_ratio` | 0.41, 0.30, 0.27 | 0.26, 0.27, 0.28 |
+
+The second column meets the target three times of three, but its median lies inside the first's range, and the first's
+worst run was one in which the host took CPU away and MirrorMaker was as much slower. The fastest catch-ups were without
+the change. So we took it out again.
+
+What remains is the start, about a fifth of the time, and probably the standby's own replication: in the part of the run
+with the catch-ups its six stock fetcher threads used 8.6 CPU seconds, and the nine feeds 6. We tried neither a quicker
+start nor more fetchers, which would help MirrorMaker too.
+
+## Steady traffic
+
+CPU seconds by thread over the minute of steady rounds, of which each pair has traffic for 15 s. Ranges of three runs:
+
+| Threads | Stock writer | Twinlog's writer | Twinlog's standby |
+|---|---|---|---|
+| Kafka's network and request threads | 52-53 | 59-61 | 21-24 |
+| Replica fetchers | 13-15 | 14-15 | 6-7 |
+| Feeds | | | 10 |
+| JIT compilers | 4-6 | 9-10 | 12 |
+
+Most of what Twinlog adds is the standby replicating the writer's small batches as they are. Batched MirrorMaker makes
+larger ones, and so costs only a little more than Twinlog in all, at four times the lag. A slower beat than 20 ms should
+trade lag for CPU in the same way; we did not try it.
+
+`produce_p99_ratio` was 1.06, 1.50 and 1.22 after 30 s of steady warm-up, and 1.20 to 2.12 in the six runs with 3 s.
+Twinlog's writer compiles about twice as much as stock Kafka's in these rounds, and its first round always had the worst
+median (15 to 25 ms, then 10 to 12, against stock's 8 to 12). So part of the miss is warm-up. How much is not known: that
+needs runs of many minutes.
+
+## After a failover
+
+Twinlog's groups re-read nothing in all nine runs. With MirrorMaker they re-read 900 to 4,700 records when level with the
+writer, 2,200 to 7,300 when 1 s behind, and 4,900 to 23,100 when 5 s behind. Nothing was skipped. Traffic had stopped and
+the offsets had settled first, which is the best case for both.
+
+Not measured: a delay between the sites, TLS, real disks, transactions, and several MirrorMaker workers.
