@@ -90,6 +90,12 @@ enum Hook {
             "sync.ProducerIdAdvice$Restart"),
 
     // Mirroring.
+    /** Keeps the index of aborts right when many batches are appended at once. */
+    ABORT_INDEX(
+            "org.apache.kafka.storage.internals.log.ProducerStateManager",
+            "lastStableOffset",
+            1,
+            "mirror.AbortIndexAdvice"),
     /** Applies a flip that the replica missed, before it leads. */
     ELECT("kafka.cluster.Partition", "makeLeader", 5, "mirror.MirrorAdvice$Elect"),
     /** Keeps a standby's own epochs out of its logs, and the epoch file's fsyncs out of a flip. */
