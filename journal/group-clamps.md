@@ -43,3 +43,11 @@ stale commit is trusted wrongly, until its next poll rewinds it.
 
 Checking in the response hook would have needed to remember how each request was admitted. A coordinator's result can
 carry a future that Kafka completes just before it releases the response, so the second check hangs on that.
+
+## A partition that is cut late
+
+Two of 30 small chaos drills had stock groups re-read a partition from offset 0. In the one traced, a paused broker had left
+the partition pending, the link opened, and the cut came 0.5 s later. The consumers read offset 0 within 60 ms of it. The
+likely order: they checked their position against the uncut log, passed, fell out of range at the cut, and reset. With
+`auto.offset.reset=latest` that would be a skip. A pending partition now answers a consumer's position check with a retriable
+error (`UncutPartitions`). No test stages this order yet.

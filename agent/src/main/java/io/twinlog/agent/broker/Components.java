@@ -1,6 +1,7 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.agent.fence.Fence;
+import io.twinlog.agent.fence.UncutPartitions;
 import io.twinlog.agent.follow.Following;
 import io.twinlog.agent.point.RecoveryPoints;
 import io.twinlog.agent.producers.Handover;
@@ -29,6 +30,7 @@ final class Components {
         all.add(new Handover(broker));
 
         // Mirroring.
+        all.add(new UncutPartitions(broker));
         all.add(new io.twinlog.agent.mirror.Mirror(broker));
 
         // The recovery point.

@@ -1,0 +1,58 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+
+/**
+ * Makes consumers wait to check their position in a partition that is still to be cut. One that passed the check on the
+ * uncut log would find itself out of range after the cut, and reset instead of rewinding.
+ */
+public final class UncutPartitions implements Component {
+    private final Broker broker;
+
+    public UncutPartitions(Broker broker) {
+        this.broker = broker;
+        broker.requests().after(ApiKeys.OFFSET_FOR_LEADER_EPOCH, this::withhold);
+    }
+
+    private AbstractResponse withhold(Request request, AbstractResponse response) {
+        // Followers must go on, since the cut waits for them.
+        if (request.body(OffsetsForLeaderEpochRequest.class).replicaId() >= 0) {
+            return response;
+        }
+        LinkView view = broker.view();
+        for (var topic : ((OffsetsForLeaderEpochResponse) response).data().topics()) {
+            for (var answer : topic.partitions()) {
+                if (answer.errorCode() == Errors.NONE.code() && isUncut(view, topic.topic(), answer.partition())) {
+                    answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
+                            .setLeaderEpoch(-1)
+                            .setEndOffset(-1);
+                }
+            }
+        }
+        return response;
+    }
+
+    private static boolean isUncut(LinkView view, String topic, int index) {
+        Link link = view.linkOfTopic(topic);
+        TopicImage image = view.image().topics().getTopic(topic);
+        return link != null
+                && image != null
+                && link.state().inOffice()
+                && view.attachment(link.name(), Cuts.KEY, Cuts.class)
+                        .filter(cuts -> cuts.generation() == link.generation()
+                                && cuts.pending().contains(new PartitionId(LinkView.id(image.id()), index)))
+                        .isPresent();
+    }
+}
