@@ -57,7 +57,8 @@ final class DrillCommand extends Narrated {
                 names = "--profile",
                 defaultValue = "smoke",
                 paramLabel = "NAME|FILE",
-                description = "smoke (the default), chaos, chaos-short, torn, wide, kestrel-local, kestrel, or a file.")
+                description =
+                        "smoke (the default), chaos, chaos-small, chaos-short, torn, wide, kestrel-local, kestrel, or a file.")
         String name;
 
         @Option(

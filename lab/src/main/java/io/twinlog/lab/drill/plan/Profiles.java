@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 /** Reads profiles: lines of {@code key = value} that change the profile named by {@code base}. */
 public final class Profiles {
     public static final List<String> NAMES =
-            List.of("smoke", "demo", "chaos", "chaos-short", "torn", "wide", "kestrel-local", "kestrel");
+            List.of("smoke", "demo", "chaos", "chaos-small", "chaos-short", "torn", "wide", "kestrel-local", "kestrel");
     private static final String DEFAULT = "smoke";
     private static final String BASE = "base";
     private static final String KAFKA = "kafka.";
