@@ -24,8 +24,9 @@ abstract class FlipCommand extends ClusterCommand {
 
     @Override
     protected final void run(Remote cluster) throws InterruptedException {
-        StartFlip order = order();
+        long readyNanos = System.nanoTime();
         cluster.greet();
+        StartFlip order = order().after(Warmup.millisBefore(readyNanos), (System.nanoTime() - readyNanos) / 1_000_000);
         if (!dryRun) {
             confirmation.ask(question());
         }

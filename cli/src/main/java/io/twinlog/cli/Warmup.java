@@ -8,11 +8,13 @@ import io.twinlog.core.call.Operator.StartFlip;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Packet;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
 final class Warmup {
     private static volatile CompletableFuture<?> done = CompletableFuture.completedFuture(Done.DONE);
 
+    private static volatile @Nullable Long launchNanos;
+
     private Warmup() {}
 
     static void start() {
@@ -29,6 +33,7 @@ final class Warmup {
         LoggerFactory.getILoggerFactory();
         Executor ownThread = work -> new Thread(work, "warmup").start();
         done = CompletableFuture.allOf(
+                CompletableFuture.runAsync(Warmup::findLaunch, ownThread),
                 CompletableFuture.runAsync(Warmup::loadKafka, ownThread),
                 CompletableFuture.runAsync(Warmup::loadJackson, ownThread));
     }
@@ -36,6 +41,17 @@ final class Warmup {
     /** Comes before any other use of those libraries, since classes that initialize each other could deadlock. */
     static void await() {
         done.join();
+    }
+
+    /** How long this process had run by then; 0 if the command has no process of its own. */
+    static long millisBefore(long nanos) {
+        Long launch = launchNanos;
+        return launch == null ? 0 : (nanos - launch) / 1_000_000;
+    }
+
+    private static void findLaunch() {
+        long uptimeMs = ManagementFactory.getRuntimeMXBean().getUptime();
+        launchNanos = System.nanoTime() - uptimeMs * 1_000_000;
     }
 
     private static void loadKafka() {

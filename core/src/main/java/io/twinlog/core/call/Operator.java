@@ -58,9 +58,30 @@ public interface Operator {
     /** To the standby: drops its copy of a topic that the writer deleted, and copies the new one if there is one. */
     record AcceptDeletion(@Nullable String link, String topic) implements Call<Done> {}
 
-    /** Starts a flip, or joins the one under way. */
-    record StartFlip(@Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead)
-            implements Call<Progress> {}
+    /**
+     * Starts a flip, or joins the one under way.
+     *
+     * @param startMs how long the command's process took to start, for the report
+     * @param connectMs how long it then took to reach a broker
+     */
+    record StartFlip(
+            @Nullable String link,
+            FlipReport.Kind kind,
+            boolean dryRun,
+            long timeoutMs,
+            boolean vouchPeerDead,
+            long startMs,
+            long connectMs)
+            implements Call<Progress> {
+        public StartFlip(
+                @Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead) {
+            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0);
+        }
+
+        public StartFlip after(long startedMs, long connectedMs) {
+            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs);
+        }
+    }
 
     /** Waits briefly for news of a flip. It is refused if the flip was given up. */
     record FollowFlip(String link, FlipReport.Kind kind, int generation) implements Call<Progress> {}

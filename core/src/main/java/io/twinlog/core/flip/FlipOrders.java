@@ -13,6 +13,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,13 @@ final class FlipOrders {
     CompletableFuture<Progress> start(Operator.StartFlip call, String orderedBy) {
         Link link = site.named(call.link());
         long timeoutMs = call.timeoutMs() > 0 ? call.timeoutMs() : DEFAULT_TIMEOUT_MS;
-        Order order = new Order(site.randomIds.get(), call.kind(), orderedBy, false, timeoutMs, Map.of());
+        Map<String, Long> command = new LinkedHashMap<>();
+        command.put("start", call.startMs());
+        command.put("connect", call.connectMs());
+        Order order = new Order(site.randomIds.get(), call.kind(), orderedBy, false, timeoutMs, command);
+        if (!call.dryRun()) {
+            pilots.of(link).times.ordered(order);
+        }
         return switch (call.kind()) {
             case SWITCHOVER ->
                 switchover(link.name(), order, call.dryRun(), site.loop.nanos() + STANDBY_PATIENCE.toNanos());
@@ -73,7 +80,7 @@ final class FlipOrders {
     private CompletableFuture<Progress> askWriter(Link link, Order order, boolean dryRun) {
         return site.call(
                         Address.peer(link.spec()),
-                        new DriverCalls.BeginHandover(link, order, dryRun),
+                        new DriverCalls.BeginHandover(link, checked(link, order), dryRun),
                         Site.LONG.dividedBy(3))
                 .thenCompose(news -> {
                     pilots.contacts(link).hear(news.link());
@@ -98,9 +105,10 @@ final class FlipOrders {
                 .thenCompose(obstacle -> obstacle.isEmpty()
                         ? completedFuture(order)
                         : peerAnswers.thenApply(answers -> vouch(link, order, obstacle.get(), call, answers)))
-                .thenCompose(checked -> call.dryRun()
-                        ? DryRuns.promotion(site, link, checked)
-                        : site.commit(Transitions.seal(link, checked)).thenApply(stored -> begun));
+                .thenCompose(allowed -> call.dryRun()
+                        ? DryRuns.promotion(site, link, allowed)
+                        : site.commit(Transitions.seal(link, checked(link, allowed)))
+                                .thenApply(stored -> begun));
     }
 
     private static boolean waitsForWitness(Link link) {
@@ -157,7 +165,7 @@ final class FlipOrders {
                     }
                     return dryRun
                             ? DryRuns.rejoin(site, link, order, writer)
-                            : site.commit(Transitions.rejoin(link, writer, order))
+                            : site.commit(Transitions.rejoin(link, writer, checked(link, order)))
                                     .thenApply(stored -> begun(link, writer.generation()));
                 });
     }
@@ -231,6 +239,10 @@ final class FlipOrders {
         if (link.spec().paused()) {
             throw new Refusal("Link '" + link.name() + "' is paused; run 'twinlog link resume' first.");
         }
+    }
+
+    private Order checked(Link link, Order order) {
+        return pilots.of(link).times.checked(order);
     }
 
     private static Progress begun(Link link, int generation) {

@@ -54,7 +54,8 @@ final class FlipProgress {
     /** The link is open already. The report waits a little for late cuts, and so that the history has the flip too. */
     private CompletableFuture<Progress> conclude(Link link, FollowFlip call) {
         return site.await(() -> Logbook.unfinishedCuts(site, link).isEmpty(), LATE_CUTS_WAIT)
-                .thenApply(allCut -> new Progress(link.name(), call.generation(), "done", report(link, call)))
+                .thenCompose(allCut -> pilots.of(link).times.opening())
+                .thenApply(timed -> new Progress(link.name(), call.generation(), "done", report(link, call)))
                 .thenCompose(done -> site.await(
                                 () -> Logbook.waiting(site, link).isEmpty(), LONGEST_WAIT)
                         .thenApply(recorded -> done));
@@ -94,7 +95,7 @@ final class FlipProgress {
             throw new Refusal("A failover by " + report.orderedBy() + " overtook the switchover and made this cluster "
                     + "the writer; 'twinlog history' shows what it cut.");
         }
-        return Logbook.complete(site, link, report);
+        return Logbook.complete(site, link, pilots.of(link).times.complete(report));
     }
 
     private CompletableFuture<Done> checkWriterCarriesOn(Link link) {

@@ -87,7 +87,7 @@ final class Job {
     /** A named and timed phase, which is tried until it works. */
     <R> CompletableFuture<R> phase(String name, String what, Supplier<CompletableFuture<R>> attempt) {
         doing(what);
-        return timeline.time(name, retry(attempt));
+        return timeline.time(name, () -> retry(attempt));
     }
 
     CompletableFuture<Link> commit(Transitions.Move move, Supplier<Map<String, String>> attachments) {

@@ -105,10 +105,10 @@ final class Logbook {
     }
 
     /** Moves the waiting events to the history. Adding one raises the link's version, so none is cleared unseen. */
-    static CompletableFuture<Done> flush(Site site, Link link, Driver.Archive archive) {
+    static CompletableFuture<Done> flush(Site site, Link link, Driver.Archive archive, FlipTimes times) {
         List<CompletableFuture<Done>> written = new ArrayList<>();
         for (Event event : waiting(site, link)) {
-            FlipReport report = event.report() == null ? null : complete(site, link, event.report());
+            FlipReport report = event.report() == null ? null : complete(site, link, times.complete(event.report()));
             written.add(archive.record(new Event(
                     event.id(),
                     event.timeMs(),

@@ -20,6 +20,7 @@ final class Pilot {
     private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
 
     final Contacts contacts;
+    final FlipTimes times;
     private final Site site;
     private final UUID id;
     private final Driver.Archive archive;
@@ -32,6 +33,7 @@ final class Pilot {
         this.id = id;
         this.archive = archive;
         contacts = new Contacts(site, this::onNews);
+        times = new FlipTimes(site);
     }
 
     @Nullable
@@ -43,6 +45,9 @@ final class Pilot {
     void drive(Link link, boolean heartbeat) {
         boolean changed =
                 job == null || job.link.state().version() != link.state().version();
+        if (job != null && job.link.phase() == Phase.PROMOTING && link.phase() == Phase.WRITING) {
+            times.opened(link, job.timeline);
+        }
         if (changed || heartbeat) {
             contacts.refresh(link);
             flush(link);
@@ -61,10 +66,8 @@ final class Pilot {
     }
 
     private void start(Link link) {
-        Order order = link.state().order();
-        Timeline timeline = job != null && job.timeline.isFor(order) ? job.timeline : new Timeline(site.loop, order);
         stop();
-        Job next = new Job(site, link, contacts, timeline);
+        Job next = new Job(site, link, contacts, times.of(link.state().order()));
         job = next;
         completedFuture(next).thenCompose(this::run).exceptionally(failure -> {
             LOG.error("A link's job failed and starts again: link={} phase={}", link.name(), link.phase(), failure);
@@ -117,9 +120,10 @@ final class Pilot {
 
     private void flush(Link link) {
         if (!flushing && !Logbook.waiting(site, link).isEmpty()) {
-            CompletableFuture<Done> flushed = Logbook.flush(site, link, archive);
             flushing = true;
-            flushed.whenComplete((done, failure) -> flushing = false);
+            times.opening()
+                    .thenCompose(timed -> Logbook.flush(site, site.link(id).orElse(link), archive, times))
+                    .whenComplete((done, failure) -> flushing = false);
         }
     }
 }

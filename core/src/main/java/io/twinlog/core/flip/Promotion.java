@@ -56,7 +56,7 @@ final class Promotion {
                 .thenCompose(cuts -> commit(
                         Transitions.open(link),
                         cuts,
-                        Reports.of(link, order, generation, false, found, job.timeline.phaseMs())));
+                        Reports.of(link, order, generation, false, found, job.timeline.whole())));
     }
 
     /**
@@ -80,8 +80,8 @@ final class Promotion {
     private CompletableFuture<Done> outlastLeases(Order order) {
         CompletableFuture<?> told = order.vouched()
                 ? completedFuture(Done.DONE)
-                : job.timeline.time("seal", job.retry(() -> job.contacts.tellWitness(link)));
-        return told.thenCompose(done -> job.timeline.time("lease_wait", job.sleep(LeaseRules.WAIT)));
+                : job.timeline.time("seal", () -> job.retry(() -> job.contacts.tellWitness(link)));
+        return told.thenCompose(done -> job.timeline.time("lease_wait", () -> job.sleep(LeaseRules.WAIT)));
     }
 
     private String awaited(Order order) {

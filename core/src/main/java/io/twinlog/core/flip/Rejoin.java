@@ -89,7 +89,7 @@ final class Rejoin {
                     .filter(event -> event.generation() == link.generation()
                             && event.kind().equals("truncation"))
                     .forEach(event -> found.suffixes.addAll(event.ranges()));
-            FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.phaseMs());
+            FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.whole());
             return job.commit(
                     Transitions.follow(link),
                     () -> new Logbook(job.site, link).report(report).attachments());

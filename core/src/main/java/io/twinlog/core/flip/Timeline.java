@@ -7,19 +7,27 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a driver remembers of one flip from state to state. A driver that takes over half-way starts afresh. */
 final class Timeline {
+    /** The time in which no phase ran: storing states, and crossing the line. */
+    private static final String BETWEEN = "between";
+
     private final Loop loop;
     private final @Nullable UUID orderId;
     private final long startNanos;
     private final Map<String, Long> phaseMs = new LinkedHashMap<>();
+    private long lastEndNanos;
+    private long betweenNanos;
+    private int running;
 
     Timeline(Loop loop, @Nullable Order order) {
         this.loop = loop;
         orderId = order == null ? null : order.id();
         startNanos = loop.nanos();
+        lastEndNanos = startNanos;
         if (order != null) {
             phaseMs.putAll(order.phaseMs());
         }
@@ -29,20 +37,49 @@ final class Timeline {
         return order != null && order.id().equals(orderId);
     }
 
+    /** Takes in the phases that the other cluster timed while this one waited. */
+    void learn(Order order) {
+        order.phaseMs().forEach((phase, ms) -> {
+            if (phaseMs.putIfAbsent(phase, ms) == null) {
+                betweenNanos -= ms * 1_000_000;
+            }
+        });
+    }
+
     /** What is left of a limit that began when this driver first saw the flip. */
     Duration left(Duration limit) {
         return Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nanos() - startNanos)));
     }
 
-    <R> CompletableFuture<R> time(String phase, CompletableFuture<R> work) {
+    /** Phases may overlap. The work is begun here, since its first part may take time on this very thread. */
+    <R> CompletableFuture<R> time(String phase, Supplier<CompletableFuture<R>> work) {
         long begun = loop.nanos();
-        return work.thenApply(result -> {
-            phaseMs.merge(phase, (loop.nanos() - begun) / 1_000_000, Long::sum);
+        betweenNanos += running++ == 0 ? begun - lastEndNanos : 0;
+        return work.get().thenApply(result -> {
+            running--;
+            ended(phase, begun);
             return result;
         });
     }
 
+    /** Ends a phase that has run since the one before it. */
+    void lap(String phase) {
+        ended(phase, lastEndNanos);
+    }
+
+    private void ended(String phase, long begun) {
+        lastEndNanos = loop.nanos();
+        phaseMs.merge(phase, (lastEndNanos - begun) / 1_000_000, Long::sum);
+    }
+
     Map<String, Long> phaseMs() {
         return new LinkedHashMap<>(phaseMs);
+    }
+
+    /** The phases, and the rest of the time up to the end of the last. */
+    Map<String, Long> whole() {
+        Map<String, Long> all = phaseMs();
+        all.put(BETWEEN, Math.max(0, betweenNanos / 1_000_000));
+        return all;
     }
 }

@@ -27,6 +27,22 @@ public record FlipReport(
         List<String> rewoundGroups,
         Map<String, Long> phaseMs) {
 
+    public FlipReport withPhases(Map<String, Long> timed) {
+        return new FlipReport(
+                link,
+                kind,
+                generation,
+                dryRun,
+                orderedBy,
+                vouched,
+                partitions,
+                suffixes,
+                abortedTransactions,
+                pending,
+                rewoundGroups,
+                timed);
+    }
+
     public enum Kind {
         SWITCHOVER,
         FAILOVER,

@@ -1,14 +1,20 @@
 package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Single stories in the simulated world, where time is exact. The line has a round trip of up to 60 ms. */
 class ScenarioTest {
@@ -74,6 +80,30 @@ class ScenarioTest {
     @Test
     void aSwitchoverWaitsForNoTimer() {
         assertThat(timeUntilOpen(Kind.SWITCHOVER)).isLessThan(1000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SWITCHOVER", "FAILOVER"})
+    void theHistoryAccountsForAllOfAFlipsTime(Kind kind) {
+        long start = world.clock.millis();
+        order(world.west, kind, 30_000);
+        runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+        long millis = world.clock.millis() - start;
+        world.clock.runFor(2000);
+
+        Map<String, Long> phases = new HashMap<>(world.west.history.values().stream()
+                .filter(event -> event.report() != null)
+                .findFirst()
+                .orElseThrow()
+                .report()
+                .phaseMs());
+        if (kind == Kind.FAILOVER) {
+            // They overlap the lease wait.
+            phases.keySet().removeAll(List.of("cut", "settle"));
+        }
+        assertThat(phases).containsKeys("check", "between", "open");
+        // The clocks' rates differ by up to 1%, and the last broker's answer takes a moment.
+        assertThat(phases.values().stream().mapToLong(ms -> ms).sum()).isCloseTo(millis, within(20 + millis / 100));
     }
 
     @Test
