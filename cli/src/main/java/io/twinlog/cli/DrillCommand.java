@@ -24,7 +24,8 @@ import picocli.CommandLine.Option;
             DrillSteps.RunLoad.class,
             DrillSteps.RunFlip.class,
             DrillSteps.NoteFault.class,
-            DrillSteps.RunCheck.class
+            DrillSteps.RunCheck.class,
+            DrillSteps.Plot.class
         })
 final class DrillCommand extends Narrated {
     @Mixin

@@ -215,4 +215,16 @@ final class DrillSteps {
             failIf(!report.passed());
         }
     }
+
+    @Command(
+            name = "plot",
+            description = "Draw the clients' traffic through each flip of a kept or merged drill, as traffic.svg.",
+            footer = "  twinlog drill plot --profile kestrel --dir d")
+    static final class Plot extends InFolder {
+        @Override
+        void perform() throws IOException {
+            Path file = drill().plot();
+            output.result(Map.of("plot", file.toString()), () -> "The plot is " + file + ".");
+        }
+    }
 }

@@ -118,6 +118,20 @@ public final class ManualDrill {
         workspace.saveTimeline(new Timeline(0, 0, done.flips(), done.rejoins(), faults, done.problems()));
     }
 
+    /** Draws the clients' traffic through each flip, and returns the picture's path. */
+    public Path plot() throws IOException {
+        Path file = workspace.dir().resolve("traffic.svg");
+        RecordingFiles recording = new RecordingFiles(workspace.records());
+        workspace.save(
+                file,
+                new TrafficPlot(
+                                workspace.operations().flips(),
+                                recording,
+                                layout.profile().partitions())
+                        .svg());
+        return file;
+    }
+
     public Report check(long seed, List<Path> nodeLogs) throws IOException {
         Timeline timeline = workspace.timeline();
         Verdict verdict = Checker.check(layout, timeline, new RecordingFiles(workspace.records()), nodeLogs);
