@@ -7,7 +7,9 @@ import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Reply;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.TellWitness;
 import io.twinlog.core.lease.WitnessLedger;
@@ -155,7 +157,10 @@ public final class WitnessServer implements AutoCloseable {
             if (TellWitness.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(ledger.tell(Packet.read(envelope.body(), TellWitness.class)));
             }
-            throw new Refusal("This witness does not serve " + envelope.type() + "; upgrade it.");
+            if (ProtocolVersion.AskVersion.class.getSimpleName().equals(envelope.type())) {
+                return Reply.of(new ProtocolVersion(ProtocolVersion.LATEST));
+            }
+            throw Unsupported.by("witness", envelope.type(), "upgrade it");
         } catch (RuntimeException e) {
             return Reply.failed(e);
         }

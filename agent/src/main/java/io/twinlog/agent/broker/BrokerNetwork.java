@@ -149,6 +149,11 @@ public final class BrokerNetwork implements Network, AutoCloseable {
         return controllers.with(controllerEndpoint(), timeout, work);
     }
 
+    /** The protocol that a link's other cluster or witness was last heard to speak; 0 until then. */
+    public int protocolOf(Address other) {
+        return broker.service(Versions.class).heardFrom(other);
+    }
+
     /** Finds a live broker of the other cluster. */
     public ClusterClient peer(Address.Peer peer) {
         return peer.clusterId() == null

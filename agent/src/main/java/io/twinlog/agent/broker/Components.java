@@ -39,8 +39,9 @@ final class Components {
         // Groups.
         all.add(new io.twinlog.agent.groups.Groups(broker));
 
-        // Topic sync and status.
+        // Topic sync, upgrades and status.
         all.add(new TopicSync(broker));
+        all.add(new Versions(broker));
         all.add(new StatusService(broker));
 
         return all;

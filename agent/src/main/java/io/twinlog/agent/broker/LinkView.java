@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Links;
@@ -82,6 +83,11 @@ public final class LinkView {
     /** The ID of the broker that drives the links; -1 if none is live. */
     public int driver() {
         return driver;
+    }
+
+    /** The protocol that every node of this cluster speaks. It never goes down, and is 0 without a link. */
+    public int protocol() {
+        return image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0);
     }
 
     public List<Link> links() {

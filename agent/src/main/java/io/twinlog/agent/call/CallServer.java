@@ -7,6 +7,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.store.Packet;
 import java.util.Map;
 import java.util.Objects;
@@ -172,8 +173,7 @@ public final class CallServer {
     private Route<?, ?> route(Envelope envelope) {
         Route<?, ?> route = routes.get(String.valueOf(envelope.type()));
         if (route == null) {
-            throw new Refusal("This node does not serve " + envelope.type()
-                    + "; give the address of a broker that runs the same Twinlog release.");
+            throw Unsupported.by("node", envelope.type(), "give the address of a broker, or upgrade Twinlog on it");
         }
         return route;
     }

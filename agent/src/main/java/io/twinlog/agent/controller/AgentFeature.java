@@ -1,13 +1,14 @@
 package io.twinlog.agent.controller;
 
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.sync.Names;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.kafka.common.feature.Features;
 import org.apache.kafka.common.feature.SupportedVersionRange;
 import org.apache.kafka.common.metadata.FeatureLevelRecord;
@@ -17,50 +18,72 @@ import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.VersionRange;
 
-/** The feature level that keeps nodes without the agent out of a cluster for as long as it has a link. */
+/**
+ * The feature level that is the cluster's protocol version for as long as it has a link. Kafka keeps out every node that
+ * lacks the level: one without the agent, or with an earlier release.
+ */
 public final class AgentFeature {
     public static final String NAME = "twinlog.version";
-
-    private static final short LEVEL = 1;
+    private static final short LATEST = ProtocolVersion.LATEST;
 
     private AgentFeature() {}
 
     public static Features<SupportedVersionRange> advertiseOnBroker(Features<SupportedVersionRange> stock) {
         Map<String, SupportedVersionRange> features = new HashMap<>(stock.features());
-        features.put(NAME, new SupportedVersionRange((short) 0, LEVEL));
+        features.put(NAME, new SupportedVersionRange((short) 0, LATEST));
         return Features.supportedFeatures(features);
     }
 
     public static void advertiseOnController(Map<String, VersionRange> features) {
-        features.put(NAME, VersionRange.of(0, LEVEL));
+        features.put(NAME, VersionRange.of(0, LATEST));
     }
 
     /** Our record bypasses Kafka's own check, and a plain broker that is already registered would stay. */
     public static void checkEveryNode(
             Collection<BrokerRegistration> brokers, Collection<ControllerRegistration> controllers) {
-        List<String> plain = Stream.concat(
-                        brokers.stream()
-                                .filter(node -> lacks(node.supportedFeatures()))
-                                .map(node -> "broker " + node.id()),
-                        controllers.stream()
-                                .filter(node -> lacks(node.supportedFeatures()))
-                                .map(node -> "controller " + node.id()))
-                .toList();
+        List<String> plain = nodesBelow(ProtocolVersion.FIRST, brokers, controllers);
         if (!plain.isEmpty()) {
             throw new Refusal("Twinlog's agent is missing on " + Names.some(plain)
                     + "; restart each with -javaagent:twinlog-agent.jar, or unregister it if it is gone for good.");
         }
     }
 
-    private static boolean lacks(Map<String, VersionRange> supported) {
-        VersionRange range = supported.get(NAME);
-        return range == null || !range.contains(LEVEL);
+    /** The latest protocol that every registered node speaks, live or not; 0 if one has no agent. */
+    public static int spokenByAll(
+            Collection<BrokerRegistration> brokers, Collection<ControllerRegistration> controllers) {
+        return versions(brokers, controllers).values().stream().reduce((int) LATEST, Math::min);
     }
 
+    public static List<String> nodesBelow(
+            int version, Collection<BrokerRegistration> brokers, Collection<ControllerRegistration> controllers) {
+        return versions(brokers, controllers).entrySet().stream()
+                .filter(node -> node.getValue() < version)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static Map<String, Integer> versions(
+            Collection<BrokerRegistration> brokers, Collection<ControllerRegistration> controllers) {
+        Map<String, Integer> versions = new LinkedHashMap<>();
+        brokers.forEach(node -> versions.put("broker " + node.id(), latest(node.supportedFeatures())));
+        controllers.forEach(node -> versions.put("controller " + node.id(), latest(node.supportedFeatures())));
+        return versions;
+    }
+
+    private static int latest(Map<String, VersionRange> supported) {
+        VersionRange range = supported.get(NAME);
+        return range == null ? 0 : range.max();
+    }
+
+    /** Sets the level with the first link, and raises it once the last node has been upgraded. */
     static void require(TwinlogQuorum quorum, Batch batch) {
-        if (quorum.featureLevel(NAME) < LEVEL) {
+        int level = quorum.featureLevel(NAME);
+        if (level == 0) {
             checkEveryNode(quorum.brokers(), quorum.controllers());
-            batch.add(new FeatureLevelRecord().setName(NAME).setFeatureLevel(LEVEL));
+        }
+        int spoken = level < LATEST ? spokenByAll(quorum.brokers(), quorum.controllers()) : level;
+        if (spoken > level) {
+            batch.add(new FeatureLevelRecord().setName(NAME).setFeatureLevel((short) spoken));
         }
     }
 
@@ -70,7 +93,7 @@ public final class AgentFeature {
                 && delta.image().features().finalizedVersions().containsKey(NAME)
                 && delta.featuresDelta()
                         .changes()
-                        .getOrDefault(NAME, Optional.of(LEVEL))
+                        .getOrDefault(NAME, Optional.of(LATEST))
                         .isEmpty();
     }
 

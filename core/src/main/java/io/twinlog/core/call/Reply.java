@@ -33,7 +33,7 @@ public record Reply(byte @Nullable [] body, @Nullable String error, boolean refu
     @SuppressWarnings("unchecked")
     public <R> R open(Call<R> call) {
         if (body == null) {
-            throw refused ? new Refusal(String.valueOf(error)) : new NoAnswer(String.valueOf(error));
+            throw refused ? Unsupported.orOther(String.valueOf(error)) : new NoAnswer(String.valueOf(error));
         }
         return (R) Packet.read(body, ANSWER_TYPES.get(call.getClass()));
     }
