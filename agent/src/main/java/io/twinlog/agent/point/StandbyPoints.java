@@ -29,9 +29,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The standby's driver's part: follows each link's points, and reports on them. */
 final class StandbyPoints {
+    private static final Logger LOG = LoggerFactory.getLogger(StandbyPoints.class);
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
+    private static final long SLOW_MS = 500;
     private static final Duration STEP_LIMIT = Duration.ofSeconds(3);
 
     /** A point this old means that a failover would lose noticeably more than the mirror's lag. */
@@ -58,6 +63,22 @@ final class StandbyPoints {
                         Access.NODE,
                         (call, caller) -> step(call.link(), follower -> follower.adopt(call.point())));
         broker.health().register(this::report);
+        loop.schedule(LOG_INTERVAL, this::logStages);
+    }
+
+    private void logStages() {
+        loop.schedule(LOG_INTERVAL, this::logStages);
+        following.values().forEach(each -> {
+            PointFollower.Progress progress = each.follower.progress();
+            Duration age = progress.age();
+            if (age != null && age.toMillis() > SLOW_MS) {
+                LOG.info(
+                        "The recovery point is slow: link={} ageMs={} stagesMs={}",
+                        each.last.name(),
+                        age.toMillis(),
+                        progress.stagesMs());
+            }
+        });
     }
 
     void onMetadata() {

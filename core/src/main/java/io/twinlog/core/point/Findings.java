@@ -75,10 +75,10 @@ final class Findings {
         return completed.stream().flatMap(commit -> partitions(layout, commit)).collect(Collectors.toSet());
     }
 
-    PointDelta delta(Layout layout, Set<PartitionId> gone, long heldMs) {
+    PointDelta delta(Layout layout, Set<PartitionId> gone, long heldMs, Map<String, Long> stagesMs) {
         if (whole) {
             Bundle all = new Bundle(Set.copyOf(layout.all()), Positions.NONE, hasStuck());
-            return new PointDelta(new Marks(required), Marks.NONE, List.of(all), true, gone, heldMs);
+            return new PointDelta(new Marks(required), Marks.NONE, List.of(all), true, gone, heldMs, stagesMs);
         }
         List<Bundle> each = new ArrayList<>();
         completed.forEach(commit -> addBundle(each, layout, commit, false));
@@ -100,7 +100,7 @@ final class Findings {
                         .stream()
                         .map(Bundle::union)
                         .toList();
-        return new PointDelta(new Marks(required), new Marks(optional), bundles, false, gone, heldMs);
+        return new PointDelta(new Marks(required), new Marks(optional), bundles, false, gone, heldMs, stagesMs);
     }
 
     private static void addBundle(List<Bundle> bundles, Layout layout, Commit commit, boolean stuck) {

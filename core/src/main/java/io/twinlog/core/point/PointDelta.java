@@ -3,7 +3,9 @@ package io.twinlog.core.point;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a recovery point differs from the one before it.
@@ -14,11 +16,23 @@ import java.util.Set;
  * @param whole whether it builds on no earlier point; one bundle then holds every partition, and names no producer
  * @param gone partitions that were asked about, and no longer exist on the writer
  * @param heldMs how long the coordinators held commits for it
+ * @param stagesMs how long each step of the round took
  */
 public record PointDelta(
-        Marks required, Marks optional, List<Bundle> bundles, boolean whole, Set<PartitionId> gone, long heldMs) {
+        Marks required,
+        Marks optional,
+        List<Bundle> bundles,
+        boolean whole,
+        Set<PartitionId> gone,
+        long heldMs,
+        @Nullable Map<String, Long> stagesMs) {
     /** Nothing has happened. The controller was not asked, so this proves nothing about stuck commits. */
     static final PointDelta IDLE = new PointDelta(Marks.NONE, Marks.NONE, List.of(), false, Set.of(), 0);
+
+    PointDelta(
+            Marks required, Marks optional, List<Bundle> bundles, boolean whole, Set<PartitionId> gone, long heldMs) {
+        this(required, optional, bundles, whole, gone, heldMs, null);
+    }
 
     static PointDelta whole(Marks marks) {
         return new PointDelta(

@@ -47,6 +47,7 @@ public final class PointFollower {
     /**
      * @param age of the oldest commit that a failover would not keep, at most; null if that is not known
      * @param restAge the same, leaving out the partitions that are held back
+     * @param stagesMs how long each step of the last point took
      * @param obstacles what has held up commits for a while, in words
      * @param heldBack the partitions of those commits
      */
@@ -54,6 +55,7 @@ public final class PointFollower {
             @Nullable Duration age,
             @Nullable Duration restAge,
             long heldMs,
+            Map<String, Long> stagesMs,
             List<String> obstacles,
             Set<PartitionId> heldBack,
             @Nullable String lastError) {}
@@ -66,6 +68,7 @@ public final class PointFollower {
     private long sweptAtNanos;
     private Duration lastRound = Duration.ZERO;
     private long heldMs;
+    private Map<String, Long> stagesMs = Map.of();
     private @Nullable String lastError;
 
     public PointFollower(Standby standby, int generation) {
@@ -124,6 +127,7 @@ public final class PointFollower {
                 stored == null ? null : Duration.ofNanos(now - stored.allNanos()),
                 stored == null ? null : Duration.ofNanos(now - stored.restNanos()),
                 heldMs,
+                stagesMs,
                 obstacles(),
                 keeper.pending().heldBack(),
                 lastError == null ? keeper.lastError() : lastError);
@@ -196,6 +200,7 @@ public final class PointFollower {
         // One long hold is a hiccup, after which the next point is all the more urgent.
         long steadyHeldMs = Math.min(heldMs, delta.heldMs());
         heldMs = delta.heldMs();
+        stagesMs = Objects.requireNonNullElse(delta.stagesMs(), Map.of());
         long dueNanos = askedAtNanos + INTERVAL.toNanos() - standby.loop().nanos();
         long restNanos = Math.min(MOST_REST.toNanos(), TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * steadyHeldMs));
         standby.loop().schedule(Duration.ofNanos(Math.max(dueNanos, restNanos)), this::ask);

@@ -72,6 +72,7 @@ public final class Round {
     private final Map<PartitionId, Mark> since;
     private final boolean last;
     private final Findings found;
+    private final Stages stages;
     /** Brokers that did not answer before the hold, and are not waited for during it. */
     private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
 
@@ -85,14 +86,16 @@ public final class Round {
         this.since = since == null ? Map.of() : since.byPartition();
         this.found = new Findings(since == null);
         this.last = last;
+        this.stages = new Stages(writer::nanos);
     }
 
     /** Fails with {@link NoAnswer}, naming the cause, if the round has to be dropped. */
     public static CompletableFuture<PointDelta> take(Writer writer, LinkVersion link, UUID id, TakePoint ask) {
         Round round = new Round(writer, link, id, ask.since(), false);
 
-        return round.noteOptional(ask.sweep() ? round.layout.all() : ask.also())
-                .thenCompose(noted -> round.survey())
+        return round.stages
+                .time("sweep", round.noteOptional(ask.sweep() ? round.layout.all() : ask.also()))
+                .thenCompose(noted -> round.stages.time("survey", round.survey()))
                 .thenCompose(surveyed -> round.complete(ask));
     }
 
@@ -113,14 +116,15 @@ public final class Round {
             return CompletableFuture.completedFuture(PointDelta.IDLE);
         }
         CompletableFuture<Optional<Layout>> checked =
-                quiet ? check() : reachLeaders().thenCompose(up -> whileHolding(this::check));
-        return checked.thenCompose(now -> now.isPresent()
-                ? CompletableFuture.completedFuture(confirm(now.get(), ask.also()))
-                : take(
-                        writer,
-                        link,
-                        id,
-                        new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
+                quiet ? check() : stages.time("reach", reachLeaders()).thenCompose(up -> whileHolding(this::check));
+        return stages.time("confirm", checked)
+                .thenCompose(now -> now.isPresent()
+                        ? CompletableFuture.completedFuture(confirm(now.get(), ask.also()))
+                        : take(
+                                writer,
+                                link,
+                                id,
+                                new TakePoint(ask.link(), ask.linkId(), ask.generation(), null, ask.also(), false)));
     }
 
     /** The confirmed layout; empty if the inputs cannot be told, and the point has to be whole. */
@@ -195,7 +199,8 @@ public final class Round {
                         logs -> new HoldCommits(link, id, logs, patience.toMillis(), last),
                         limit))
                 .thenAccept(found::addCommits)
-                .thenCompose(held -> note(toNote(layout), limit, found.required));
+                .thenRun(() -> stages.ended("land"))
+                .thenCompose(held -> stages.time("mark", note(toNote(layout), limit, found.required)));
     }
 
     /** Leaves out the partitions whose leaders do not answer. */
@@ -235,7 +240,7 @@ public final class Round {
         Set<PartitionId> gone = asked.stream()
                 .filter(partition -> now.leader(partition) == null)
                 .collect(Collectors.toSet());
-        return found.delta(now, gone, TimeUnit.NANOSECONDS.toMillis(heldNanos));
+        return found.delta(now, gone, TimeUnit.NANOSECONDS.toMillis(heldNanos), stages.millis());
     }
 
     /** Whether the round is worth nothing without this mark. Without another, only the commits that wrote it wait. */
