@@ -48,6 +48,31 @@
   <build>
     <plugins>
       <plugin>
+        <!-- After a change of version, the earlier jars would stay and come first on the class path. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals><goal>clean</goal></goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.basedir}/..</directory>
+                  <includes>
+                    <include>cli/target/lib/twinlog-*</include>
+                    <include>dist/target/twinlog/lib/twinlog-*</include>
+                    <include>dist/target/twinlog-*.tar.gz</include>
+                  </includes>
+                  <excludes><exclude>**/*-${project.version}.*</exclude></excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.7.1</version>
         <configuration>
