@@ -14,9 +14,16 @@ final class DemoCommand extends Narrated {
     @Option(names = "--base-port", paramLabel = "PORT", description = "The first port to use. Default: any free range.")
     int basePort;
 
+    @Option(
+            names = "--seed",
+            defaultValue = "1",
+            paramLabel = "N",
+            description = "Chooses the traffic (${DEFAULT-VALUE}).")
+    long seed;
+
     @Override
     void perform() throws IOException, InterruptedException {
-        Report report = Demo.run(basePort, this::narrate);
+        Report report = Demo.run(seed, basePort, this::narrate);
         output.result(report, () -> Demo.summary(report));
         failIf(!report.passed());
     }

@@ -10,16 +10,16 @@ import java.util.function.Consumer;
 
 /** The main job on a small local pair: a drill that is told as a story and always cleans up after a pass. */
 public final class Demo {
-    private static final long SEED = 1;
 
     private Demo() {}
 
     /** @param basePort the first of the sandbox's ports, or zero for any free range */
-    public static Report run(int basePort, Consumer<String> narrator) throws IOException, InterruptedException {
+    public static Report run(long seed, int basePort, Consumer<String> narrator)
+            throws IOException, InterruptedException {
         narrator.accept("Two stock Kafka clusters, unmodified clients, and four changes of writer. About two minutes.");
         Report report = new Drill(
                         Profiles.load("demo"),
-                        SEED,
+                        seed,
                         Files.createTempDirectory("twinlog-demo"),
                         basePort,
                         false,

@@ -325,8 +325,9 @@ class SecurityIT {
 
     @Test
     @Order(9)
-    void clustersKnowEachOtherByCertificatesThatRotate(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-            throws Exception {
+    void clustersKnowEachOtherByCertificatesThatRotate() throws Exception {
+        // The class's folder, since a method's would be deleted, with the pid files, before the sandbox is closed.
+        Path dir = sandbox.dir().resolve("second");
         sandbox.close();
         String protocols = "CONTROLLER:SSL,INTERNAL:SSL,DIRECT:SASL_SSL,CLIENTS:SASL_SSL,PEER:SSL";
         SandboxOptions options = new SandboxOptions()
