@@ -31,7 +31,9 @@ final class WitnessCommand extends BaseCommand {
     protected void run() throws InterruptedException {
         try (WitnessServer server = WitnessServer.start(
                 new InetSocketAddress(listen.host(), listen.port()),
-                () -> config == null ? Map.of() : SettingsFile.checked(config, TlsSettings.NAMES, key -> false))) {
+                () -> config == null
+                        ? Map.of()
+                        : SettingsFile.checked(config, TlsSettings.SERVER_NAMES, key -> false))) {
             output.result(Map.of("url", server.url()), () -> "The witness listens at " + server.url());
             Thread.currentThread().join();
         }

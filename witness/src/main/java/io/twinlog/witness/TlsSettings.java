@@ -7,10 +7,15 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.MessageDigest;
+import java.security.cert.X509Certificate;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -26,6 +31,10 @@ public final class TlsSettings {
     /** Every setting that is read. Stores are PKCS12 or JKS, told apart by their content. */
     public static final List<String> NAMES =
             List.of(KEY_STORE, KEY_STORE_PASSWORD, KEY_PASSWORD, TRUST_STORE, TRUST_STORE_PASSWORD);
+
+    /** Every setting that the witness itself reads. */
+    public static final List<String> SERVER_NAMES =
+            Stream.concat(NAMES.stream(), Stream.of(Admission.SUBJECTS)).toList();
 
     private final Map<String, String> settings;
 
@@ -60,6 +69,17 @@ public final class TlsSettings {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
         return context;
+    }
+
+    Admission admission() throws IOException, GeneralSecurityException {
+        KeyStore store = load(TRUST_STORE, TRUST_STORE_PASSWORD);
+        Set<X509Certificate> trusted = new HashSet<>();
+        for (String alias : Collections.list(store.aliases())) {
+            if (store.getCertificate(alias) instanceof X509Certificate certificate) {
+                trusted.add(certificate);
+            }
+        }
+        return Admission.of(settings.get(Admission.SUBJECTS), trusted);
     }
 
     private KeyStore load(String location, String password) throws IOException, GeneralSecurityException {

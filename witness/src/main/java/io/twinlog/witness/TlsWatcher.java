@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Notices when certificates or their passwords have been replaced. */
 final class TlsWatcher {
-    /** @param context null for plain HTTP */
-    record Loaded(String fingerprint, @Nullable SSLContext context) {}
+    /** The context and the admission are null for plain HTTP. */
+    record Loaded(
+            String fingerprint,
+            @Nullable SSLContext context,
+            @Nullable Admission admission) {}
 
     private TlsWatcher() {}
 
@@ -21,7 +24,7 @@ final class TlsWatcher {
             String fingerprint = tls == null ? "" : tls.fingerprint();
             return earlier != null && earlier.fingerprint().equals(fingerprint)
                     ? earlier
-                    : new Loaded(fingerprint, tls == null ? null : tls.context());
+                    : new Loaded(fingerprint, tls == null ? null : tls.context(), tls == null ? null : tls.admission());
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new Refusal("The key store or trust store for the witness cannot be read (" + e
                     + "); check the ssl.* locations and passwords.");

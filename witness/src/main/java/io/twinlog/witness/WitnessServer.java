@@ -3,6 +3,7 @@ package io.twinlog.witness;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import io.twinlog.core.Refusal;
@@ -17,6 +18,7 @@ import io.twinlog.core.store.Packet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -63,11 +65,11 @@ public final class WitnessServer implements AutoCloseable {
         this.settings = settings;
         tls = TlsWatcher.load(settings.get(), null);
         checkExposure(bind, tls);
-        server = listen(bind, tls.context(), ledger, handlers);
+        server = listen(bind, tls, ledger, handlers);
         address = new InetSocketAddress(bind.getAddress(), server.getAddress().getPort());
     }
 
-    /** @param settings the {@link TlsSettings#NAMES}, or none for plain HTTP; asked for again every few seconds */
+    /** @param settings the {@link TlsSettings#SERVER_NAMES}, or none for plain HTTP; asked for again every few seconds */
     public static WitnessServer start(InetSocketAddress bind, Supplier<Map<String, String>> settings) {
         WitnessServer witness = new WitnessServer(bind, settings);
         witness.reloader.scheduleWithFixedDelay(witness::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
@@ -98,7 +100,7 @@ public final class WitnessServer implements AutoCloseable {
             if (now != tls && !reloader.isShutdown()) {
                 checkExposure(address, now);
                 server.stop(0);
-                server = listen(address, now.context(), ledger, handlers);
+                server = listen(address, now, ledger, handlers);
                 tls = now;
                 LOG.info("The witness loaded new certificates");
             }
@@ -111,6 +113,9 @@ public final class WitnessServer implements AutoCloseable {
         if (bind.isUnresolved()) {
             throw new Refusal("'" + bind.getHostString() + "' is not a known host; give an address of this machine.");
         }
+        if (tls.admission() != null) {
+            tls.admission().checkComplete();
+        }
         if (tls.context() == null && !bind.getAddress().isLoopbackAddress()) {
             throw new Refusal("Beyond loopback a witness needs mutual TLS, since any caller could stop the writer; "
                     + "give it settings with ssl.keystore.location and ssl.truststore.location.");
@@ -118,14 +123,14 @@ public final class WitnessServer implements AutoCloseable {
     }
 
     private static HttpServer listen(
-            InetSocketAddress bind, @Nullable SSLContext tls, WitnessLedger ledger, Executor handlers) {
+            InetSocketAddress bind, TlsWatcher.Loaded tls, WitnessLedger ledger, Executor handlers) {
         try {
-            HttpServer server = tls == null ? HttpServer.create(bind, MAX_THREADS) : secured(bind, tls);
+            SSLContext context = tls.context();
+            HttpServer server = context == null ? HttpServer.create(bind, MAX_THREADS) : secured(bind, context);
             server.setExecutor(handlers);
             server.createContext("/health", exchange -> respond(exchange, "ok\n".getBytes(StandardCharsets.UTF_8)));
             server.createContext(CALL_PATH, exchange -> {
-                byte[] request = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES);
-                respond(exchange, Packet.write(answer(ledger, request)));
+                respond(exchange, Packet.write(serve(exchange, tls.admission(), ledger)));
             });
             server.start();
             return server;
@@ -146,6 +151,20 @@ public final class WitnessServer implements AutoCloseable {
             }
         });
         return server;
+    }
+
+    private static Reply serve(HttpExchange exchange, @Nullable Admission admission, WitnessLedger ledger)
+            throws IOException {
+        byte[] request = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES);
+        try {
+            if (admission != null) {
+                admission.check((X509Certificate)
+                        ((HttpsExchange) exchange).getSSLSession().getPeerCertificates()[0]);
+            }
+        } catch (Refusal e) {
+            return Reply.failed(e);
+        }
+        return answer(ledger, request);
     }
 
     static Reply answer(WitnessLedger ledger, byte[] request) {

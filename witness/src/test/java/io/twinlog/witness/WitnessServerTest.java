@@ -21,10 +21,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -45,11 +47,7 @@ class WitnessServerTest {
     static void makeCertificates() throws Exception {
         for (String name : List.of("witness", "broker", "other")) {
             Path keys = dir.resolve(name + ".p12");
-            List<String> command = new ArrayList<>(List.of(
-                    Path.of(System.getProperty("java.home"), "bin", "keytool").toString()));
-            command.addAll(List.of("-genkeypair -alias key -keyalg EC -ext san=dns:localhost,ip:127.0.0.1".split(" ")));
-            command.addAll(List.of("-dname", "cn=" + name, "-storepass", PASSWORD, "-keystore", keys.toString()));
-            assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+            keytool(name, "-genkeypair -alias key -keyalg EC -ext san=dns:localhost,ip:127.0.0.1 -dname cn=" + name);
             KeyStore trust = KeyStore.getInstance("PKCS12");
             trust.load(null, null);
             trust.setCertificateEntry(
@@ -99,6 +97,36 @@ class WitnessServerTest {
     }
 
     @Test
+    void admitsOnlyTheNamedAmongThoseThatAnAuthoritySigned() throws Exception {
+        keytool("authority", "-genkeypair -alias key -keyalg EC -dname cn=company -ext bc:c");
+        keytool("authority", "-exportcert -rfc -alias key -file authority.pem");
+        keytool("trust-authority", "-importcert -noprompt -alias authority -file authority.pem");
+        for (String name : List.of("kafka-1", "printer")) {
+            keytool(name, "-genkeypair -alias key -keyalg EC -dname cn=" + name);
+            keytool(name, "-certreq -alias key -file request");
+            keytool("authority", "-gencert -rfc -alias key -infile request -outfile signed.pem");
+            Files.write(
+                    dir.resolve("signed.pem"),
+                    Files.readAllBytes(dir.resolve("authority.pem")),
+                    StandardOpenOption.APPEND);
+            keytool(name, "-importcert -noprompt -alias key -file signed.pem");
+        }
+        Map<String, String> settings = new HashMap<>(tls("witness", "authority"));
+        assertThatThrownBy(() -> WitnessServer.start(LOOPBACK, () -> settings))
+                .hasMessageContainingAll("CN=company", "client.subjects");
+
+        settings.put("client.subjects", "CN=kafka-[0-9]+");
+        try (WitnessServer server = WitnessServer.start(LOOPBACK, () -> settings)) {
+            assertThatThrownBy(() -> seal(new WitnessClient(() -> tls("printer", "witness")), server))
+                    .isInstanceOf(Refusal.class)
+                    .hasMessageContaining("does not admit CN=printer");
+            assertThat(seal(new WitnessClient(() -> tls("kafka-1", "witness")), server)
+                            .floor())
+                    .isEqualTo(SEAL.floor());
+        }
+    }
+
+    @Test
     void takesUpReplacedCertificatesAndKeepsWhatItKnows() throws IOException {
         Path trusted = Files.copy(dir.resolve("trust-broker.p12"), dir.resolve("trust-rotating.p12"));
         Path identity = Files.copy(dir.resolve("broker.p12"), dir.resolve("rotating.p12"));
@@ -131,6 +159,15 @@ class WitnessServerTest {
                     .isNotBlank();
         }
         assertThat(WitnessServer.answer(ledger, whole).error()).isNull();
+    }
+
+    private static void keytool(String store, String arguments) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString()));
+        command.addAll(List.of(arguments.split(" ")));
+        command.addAll(List.of("-storepass", PASSWORD, "-keystore", store + ".p12"));
+        assertThat(new ProcessBuilder(command).directory(dir.toFile()).start().waitFor())
+                .isZero();
     }
 
     private static Standing seal(WitnessClient client, WitnessServer server) {
