@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.jspecify.annotations.Nullable;
 
 /** Runs Twinlog's operations in one partition of the local group coordinator, for one link. */
@@ -22,6 +23,9 @@ final class Coordinator {
     private final Broker broker;
     private final LinkSpec link;
     private final TopicPartition partition;
+
+    /** The load of this coordinator in which an operation last completed. */
+    private volatile @Nullable GroupCoordinatorShard proven;
 
     /** Adds the records to write, and returns what its caller should learn once they are replicated. */
     interface Operation<T> {
@@ -47,15 +51,27 @@ final class Coordinator {
     }
 
     <T> CompletableFuture<T> submit(boolean atomic, Operation<T> operation) {
-        return CoordinatorInternals.runtime(broker).scheduleWriteOperation("twinlog", partition, shard -> {
-            LinkView view = broker.view();
-            Link now = link(view);
-            if (now == null) {
-                throw new NoAnswer("link " + link.name() + " was deleted");
-            }
-            List<CoordinatorRecord> records = new ArrayList<>();
-            T result = operation.run(new Shard(shard, view, now), records);
-            return new CoordinatorResult<>(records, result, null, true, atomic);
-        });
+        return CoordinatorInternals.runtime(broker)
+                .scheduleWriteOperation("twinlog", partition, loaded -> apply(loaded, atomic, operation));
+    }
+
+    private <T> CoordinatorResult<T, CoordinatorRecord> apply(
+            GroupCoordinatorShard loaded, boolean atomic, Operation<T> operation) {
+        LinkView view = broker.view();
+        Link now = link(view);
+        if (now == null) {
+            throw new NoAnswer("link " + link.name() + " was deleted");
+        }
+        Shard shard = new Shard(loaded, view, now);
+        List<CoordinatorRecord> records = new ArrayList<>();
+        T result = operation.run(shard, records);
+        // Kafka misses a high watermark that moves just as a load ends. Until the next write, it then serves old
+        // offsets, and an operation without records never completes.
+        if (records.isEmpty() && loaded != proven) {
+            records.add(shard.nothing());
+        }
+        CompletableFuture<Void> replicated = new CompletableFuture<>();
+        replicated.thenRun(() -> proven = loaded);
+        return new CoordinatorResult<>(records, result, replicated, true, atomic);
     }
 }

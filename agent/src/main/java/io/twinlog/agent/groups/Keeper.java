@@ -30,6 +30,7 @@ final class Keeper {
     private final Broker broker;
     private final int index;
     private final Coordinator coordinator;
+    private final Reloads reloads;
     private final AtomicReference<@Nullable Order> order = new AtomicReference<>();
     private volatile @Nullable Following following;
     private volatile @Nullable String lastError;
@@ -49,6 +50,7 @@ final class Keeper {
         this.broker = broker;
         this.index = index;
         coordinator = new Coordinator(broker, link, index);
+        reloads = new Reloads(broker, index);
     }
 
     /** The link's state may have changed. */
@@ -95,9 +97,11 @@ final class Keeper {
             try {
                 more = step();
                 lastError = null;
+                reloads.succeeded();
                 retryMillis = RETRY_MILLIS;
             } catch (RuntimeException e) {
                 failed(e);
+                reloads.failed(e);
                 more = true;
                 pause(retryMillis);
                 retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);

@@ -78,6 +78,11 @@ final class Shard {
         return GroupRecords.offset(marks, GroupMark.SLOT, mark.toCommit(System.currentTimeMillis()));
     }
 
+    /** A record that changes nothing. */
+    CoordinatorRecord nothing() {
+        return GroupRecords.deletion(marks, new Slot("nothing", 0));
+    }
+
     boolean covers(String group) {
         return !GroupMark.isReserved(group) && link.spec().coversGroup(group);
     }

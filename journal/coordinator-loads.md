@@ -1,0 +1,29 @@
+# A coordinator that never goes on
+
+## The problem
+
+Twice in about 100 drills a rejoin waited for good at "replacing group offsets", after the old writer had restarted. In the one
+examined, coordinators had logged "Failed to load metadata". The logs were not kept, so the cause was sought in Kafka's `CoordinatorRuntime`.
+
+The first guess was that a hook made the load fail: a truncation, or the hold on readers. Neither touches `__consumer_offsets`. That error
+is also logged by healthy restarts, when a broker loses a partition while it loads it. Reading showed two ways in which stock Kafka leaves a
+coordinator stuck. Which of them the two drills met is not known. The first needs no unusual order of elections, so it is the likelier.
+
+| Way | In stock Kafka | On a standby |
+|---|---|---|
+| The high watermark moves after the loader's last look and before the coordinator listens for it. After a restart it always starts low | The next commit moves it again, and nobody notices | Nobody commits. An operation without records waits for the last write to be committed, times out, and is retried for ever |
+| The load fails, or the failure of an earlier load reaches the next one | The coordinator refuses everything until the next election | The same, and no rejoin ends |
+
+Both errors are retriable, so neither was logged. `GroupRacesIT` stages each on real brokers by holding a thread at a breakpoint. Without
+the fixes, the standby copies no more offsets in either.
+
+## Options
+
+| For | Option | Verdict |
+|---|---|---|
+| The watermark | A hook that tells the listener the present value | It can race with a real update and pass a lower value, which Kafka rejects |
+| | Write a record after a timeout | Costs 5 s, in a flip too |
+| | The first operation after each load writes a record, a tombstone if it has none | Chosen. It also ends the old offsets that an idle writer would serve |
+| The failed load | Unload and load through the runtime | Races with the metadata thread's own elections, and an unload during a load is the second way again |
+| | Set the state by reflection | Three more private members to match in each Kafka release |
+| | Ask the controller for a new leader epoch | Chosen. The call exists, Kafka does the rest in its own order, and a needless one changes nothing |
