@@ -34,10 +34,26 @@ the commit gets `COORDINATOR_LOAD_IN_PROGRESS`.
 ## Commits with no epoch
 
 These cannot be decided: 1,000 may count lost records or new ones. Clamping always would hold a healthy consumer at the cut,
-and never clamping breaks the promise. The rule in `EpochlessCommits` clamps until the client shows that it reads here,
-for five minutes at most. Its weak spots: a client that seeks and commits without ever fetching offsets is clamped
-wrongly, and re-reads; a client that is still committing its last poll from the old writer ten seconds after its first
-stale commit is trusted wrongly, until its next poll rewinds it.
+and never clamping breaks the promise. The rule in `EpochlessCommits` clamps until the client shows that it reads here.
+
+The first rule ended after five minutes, and trusted any client that was still advancing ten seconds after its first stale commit.
+Both could skip under default settings: a consumer that commits `offset + 1` after each of 500 slow records is still on its last poll
+after ten seconds, and one that uses `assign()` may sleep for any time. Each mistake was corrected by the client's next poll, so it took a crash in
+between, but a failover is when applications get restarted. Now advancing counts only after five minutes, and a committer that is no member stays
+suspect until the next flip. Members are spared that, since one that does not poll is removed, and a new coordinator would otherwise hold every idle
+partition's first commit. The price: a client that seeks and never fetches offsets shows lag for five minutes, not ten seconds. What is left: a last poll that
+takes longer than five minutes and commits as it goes. Asking each leader whether the client has fetched there would be exact, but puts work into every fetch.
+
+## Groups without offsets
+
+A failover used to dismiss the members of a group that had no offsets yet, since nothing showed that they give epochs. They rejoined,
+found no offset and went to `latest`, past whatever had been written meanwhile. They now stay, and keep their own position.
+
+For a group whose members had not arrived either, answering with the cut was considered and dropped: it makes an `earliest` group skip.
+Answering with the log's start never skips, but makes a `latest` group process days of payments again.
+
+A dismissed group also looked to Kafka like one that never had members, whose offsets expire counted from each commit. A partition that had been
+idle for a week could lose its offset at the first clean-up. Expiry now waits one retention period after a failover.
 
 ## The lease before the acknowledgement
 
@@ -50,4 +66,4 @@ Two of 30 small chaos drills had stock groups re-read a partition from offset 0.
 the partition pending, the link opened, and the cut came 0.5 s later. The consumers read offset 0 within 60 ms of it. The
 likely order: they checked their position against the uncut log, passed, fell out of range at the cut, and reset. With
 `auto.offset.reset=latest` that would be a skip. A pending partition now answers a consumer's position check with a retriable
-error (`UncutPartitions`). No test stages this order yet.
+error (`UncutPartitions`). `GroupRacesIT` stages that order by holding the cut at a breakpoint.

@@ -2,6 +2,9 @@ package io.twinlog.groups;
 
 import static org.awaitility.Awaitility.await;
 
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Futures;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ReplicaInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -24,6 +28,9 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -107,6 +114,34 @@ record Clients(Sandbox sandbox, String bootstrap) {
                 .all());
     }
 
+    /** Commits an offset that is to be kept for a millisecond. */
+    void commitExpired(String group, TopicPartition partition, long offset) {
+        soon().until(() -> Stream.of(bootstrap.split(","))
+                .anyMatch(address -> commitOnce(address, group, partition, offset, 1) == Errors.NONE));
+    }
+
+    /** One request, with no retry. Only its old versions choose their own retention; -1 leaves that to the broker. */
+    static Errors commitOnce(String address, String group, TopicPartition partition, long offset, long retentionMs) {
+        var entry = new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                .setPartitionIndex(partition.partition())
+                .setCommittedOffset(offset);
+        var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                .setName(partition.topic())
+                .setPartitions(List.of(entry));
+        var request = OffsetCommitRequest.Builder.forTopicNames(new OffsetCommitRequestData()
+                        .setGroupId(group)
+                        .setRetentionTimeMs(retentionMs)
+                        .setTopics(List.of(topic)))
+                .build((short) 4);
+        try (KafkaConnection broker = KafkaConnection.open(Endpoint.parse(address), Dialer.of(Map::of), LIMIT)) {
+            return broker.exchange(request, LIMIT)
+                    .errorCounts()
+                    .keySet()
+                    .iterator()
+                    .next();
+        }
+    }
+
     /** The committed offset, or -1. */
     long offset(String group, TopicPartition partition) {
         OffsetAndMetadata offset = admin(
@@ -134,6 +169,18 @@ record Clients(Sandbox sandbox, String bootstrap) {
                 .all());
         soon().until(() -> describe(partition).replicas().size() == brokers.size()
                 && brokers.contains(describe(partition).leader().id()));
+    }
+
+    /** The bytes in the leader's log, whether or not readers may see them. */
+    long size(TopicPartition partition) {
+        int leader = describe(partition).leader().id();
+        return admin(admin ->
+                        admin.describeLogDirs(List.of(leader)).descriptions().get(leader))
+                .values()
+                .stream()
+                .flatMap(dir -> Stream.ofNullable(dir.replicaInfos().get(partition)))
+                .mapToLong(ReplicaInfo::size)
+                .sum();
     }
 
     TopicPartitionInfo describe(TopicPartition partition) {

@@ -7,9 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.client.Dialer;
-import io.twinlog.client.Endpoint;
-import io.twinlog.client.KafkaConnection;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -31,10 +28,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.OffsetCommitRequest;
-import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,10 +142,10 @@ class GroupsIT {
     @Test
     @Order(4)
     void copiesDoNotExpireOnTheStandbyButItsOwnOffsetsDo() {
-        commitExpired(east, "copied");
+        east.commitExpired("copied", QUIET, 5);
         west.awaitOffset("copied", QUIET, 5);
 
-        commitExpired(west, "copied-control");
+        west.commitExpired("copied-control", QUIET, 5);
 
         west.awaitOffset("copied-control", QUIET, -1);
         soon().during(Duration.ofSeconds(1)).until(() -> west.offset("copied", QUIET) == 5);
@@ -397,26 +390,5 @@ class GroupsIT {
             producer.commitTransaction();
         }
         return soon().until(() -> east.offset(group, LOSSY), stored -> stored >= 0);
-    }
-
-    /** Only old versions of the request choose their own retention, here a millisecond. */
-    private void commitExpired(Clients cluster, String group) {
-        var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(5);
-        var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
-                .setName(QUIET.topic())
-                .setPartitions(List.of(partition));
-        var request = OffsetCommitRequest.Builder.forTopicNames(new OffsetCommitRequestData()
-                        .setGroupId(group)
-                        .setRetentionTimeMs(1)
-                        .setTopics(List.of(topic)))
-                .build((short) 4);
-        soon().until(() -> Stream.of(cluster.bootstrap().split(",")).anyMatch(address -> {
-            try (KafkaConnection broker =
-                    KafkaConnection.open(Endpoint.parse(address), Dialer.of(Map::of), Clients.LIMIT)) {
-                return ((OffsetCommitResponse) broker.exchange(request, Clients.LIMIT))
-                        .errorCounts()
-                        .containsKey(Errors.NONE);
-            }
-        }));
     }
 }

@@ -22,6 +22,7 @@ final class RunningConsumer extends Application implements ConsumerRebalanceList
     private final TopicPartition partition;
     private final List<Long> read = new CopyOnWriteArrayList<>();
     private final AtomicInteger partitionsTaken = new AtomicInteger();
+    private volatile boolean assigned;
 
     RunningConsumer(Clients clients, String group, String protocol, TopicPartition partition) {
         this.clients = clients;
@@ -35,6 +36,10 @@ final class RunningConsumer extends Application implements ConsumerRebalanceList
     List<Long> read() {
         checkAlive();
         return List.copyOf(read);
+    }
+
+    boolean isAssigned() {
+        return assigned;
     }
 
     /** How often its partition was revoked or lost. */
@@ -76,5 +81,7 @@ final class RunningConsumer extends Application implements ConsumerRebalanceList
     }
 
     @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        assigned |= !partitions.isEmpty();
+    }
 }

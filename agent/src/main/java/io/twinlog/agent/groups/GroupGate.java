@@ -96,7 +96,7 @@ final class GroupGate {
         }
     }
 
-    /** Withholds the expiry of marks and of copies. Copies go when the writer's own expiry arrives. */
+    /** Withholds the expiry of marks, of copies and after a failover. Copies go when the writer's own expiry arrives. */
     List<CoordinatorRecord> mayExpire(GroupCoordinatorShard coordinator, List<CoordinatorRecord> tombstones) {
         Map<String, Boolean> kept = new HashMap<>();
         return tombstones.stream()
@@ -111,7 +111,16 @@ final class GroupGate {
                     .anyMatch(link -> GroupMark.group(link.spec()).equals(group));
         }
         Shard shard = shard(coordinator, group);
-        return shard != null && shard.access() != GroupAccess.OPEN && shard.isCopy(group);
+        return shard != null && (shard.access() == GroupAccess.OPEN ? failedOverLately(shard) : shard.isCopy(group));
+    }
+
+    /** A group that lost its members in a failover gets the whole retention from then, as one does that empties. */
+    private boolean failedOverLately(Shard shard) {
+        GroupMark mark = shard.mark();
+        GroupMark.Failover failover = mark == null ? null : mark.failover();
+        return failover != null
+                && System.currentTimeMillis() - failover.wallMillis()
+                        < broker.server().config().groupCoordinatorConfig().offsetsRetentionMs();
     }
 
     /** A committer that is no member cannot be seen to be live, so the next copy would silently undo its commit. */

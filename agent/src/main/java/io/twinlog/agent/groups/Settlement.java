@@ -48,12 +48,15 @@ final class Settlement {
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
             boolean whole = reader.isWhole();
-            rewound = coordinator.run(unlessOpen(
-                    Set.of(),
+            Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
+                    Map.of(),
                     (shard, records) ->
                             writeOffsets(shard, whole ? groups : Copies.overEarlier(shard, groups), records)));
+            cut.entrySet().stream()
+                    .filter(group -> group.getValue().readLostRecords())
+                    .forEach(group -> rewound.add(group.getKey()));
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
-            installMembers(whole ? groups : Map.of());
+            installMembers(whole ? cut : Map.of());
         } else {
             LOG.warn(
                     "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
@@ -78,36 +81,35 @@ final class Settlement {
         }
     }
 
-    private Set<String> writeOffsets(
+    private Map<String, WriterGroup.Cut<CoordinatorRecord>> writeOffsets(
             Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
-        Set<String> rewound = new TreeSet<>();
+        Map<String, WriterGroup.Cut<CoordinatorRecord>> all = new HashMap<>();
         Map<String, WriterGroup<CoordinatorRecord>> clamped = new HashMap<>();
         groups.forEach((name, group) -> {
             if (shard.covers(name)) {
                 WriterGroup.Cut<CoordinatorRecord> cut = group.cut(cuts, shard::covers, shard::partition);
                 clamped.put(name, cut.kept());
-                if (cut.readLostRecords()) {
-                    rewound.add(name);
-                }
+                all.put(name, cut);
             }
         });
         Copies.replaceAll(shard, clamped, records);
-        return rewound;
+        return all;
     }
 
     /** Each group is one atomic write, so that none is ever left with half of its members. */
-    private void installMembers(Map<String, WriterGroup<CoordinatorRecord>> groups) {
+    private void installMembers(Map<String, WriterGroup.Cut<CoordinatorRecord>> groups) {
         Map<String, CompletableFuture<Done>> writes = new HashMap<>();
         groups.forEach((name, group) -> {
-            if (!group.membership().isEmpty() && group.keepsMembers(cuts.lossy())) {
-                writes.put(name, install(name, group));
+            if (!group.kept().membership().isEmpty() && group.keepsMembers()) {
+                writes.put(name, install(name, group.kept()));
             }
         });
         writes.forEach((name, write) -> {
             try {
                 // One group that Kafka rejects fails all in its batch, so each gets a second try by itself.
                 if (write.handle((done, failure) -> failure != null).join()) {
-                    Futures.await(install(name, Objects.requireNonNull(groups.get(name))));
+                    Futures.await(install(
+                            name, Objects.requireNonNull(groups.get(name)).kept()));
                 }
             } catch (IllegalStateException | org.apache.kafka.common.errors.RecordTooLargeException e) {
                 LOG.warn("The members of group {} could not be carried over, and will rejoin", name, e);

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -55,7 +54,7 @@ final class StaleCommits {
     void clamp(Shard shard, Cuts cuts, AuthorizableRequestContext client, CommitRequest request) {
         GroupMark.Failover failover = Objects.requireNonNull(shard.mark()).failover();
         boolean suspect = failover != null
-                && System.currentTimeMillis() - failover.wallMillis() < EpochlessCommits.WINDOW.toMillis()
+                && mayBeOnItsLastPoll(failover, cuts, request)
                 && !isAdmin(client)
                 // A failover dismisses the members of transactional groups, so this one has joined since.
                 && !(request.transactional() && request.byMember());
@@ -76,7 +75,7 @@ final class StaleCommits {
                 entry.replace().accept(new Position(position.offset(), EpochBands.firstEpoch(cuts.generation()) - 1));
             } else if (suspect && failover != null && cuts.positions().get(partition) != null) {
                 Position end = end(cuts, failover, partition, failover.generation() - 1, unknown);
-                if (end != null && isStale(shard, client, request, entry, end)) {
+                if (end != null && isStale(shard, failover, client, request, entry, end)) {
                     lower(request, entry, CommitLimit.clamp(position, end));
                 }
             }
@@ -85,6 +84,12 @@ final class StaleCommits {
             bandEnds.ask(unknown);
             throw new CoordinatorLoadInProgressException("Looking up where an earlier generation ends.");
         }
+    }
+
+    /** A member that does not poll in time is removed. Any other consumer may take as long as it likes. */
+    private static boolean mayBeOnItsLastPoll(GroupMark.Failover failover, Cuts cuts, CommitRequest request) {
+        return System.currentTimeMillis() - failover.wallMillis() < EpochlessCommits.WINDOW.toMillis()
+                || (!request.byMember() && failover.generation() == cuts.generation());
     }
 
     /** Null if there is no limit, or if it is not known yet and was added to {@code unknown}. */
@@ -111,6 +116,7 @@ final class StaleCommits {
 
     private boolean isStale(
             Shard shard,
+            GroupMark.Failover failover,
             AuthorizableRequestContext client,
             CommitRequest request,
             CommitRequest.Entry entry,
@@ -124,7 +130,7 @@ final class StaleCommits {
                         entry.position().offset(),
                         end.offset(),
                         stored == null ? -1 : stored.offset(),
-                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+                        System.currentTimeMillis() - failover.wallMillis());
     }
 
     private static void lower(CommitRequest request, CommitRequest.Entry entry, Position end) {

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing here is durable: the next coordinator starts out suspicious again.
  */
 public final class EpochlessCommits {
-    /** Kafka's default {@code max.poll.interval.ms}. A consumer finds the truncation at its next poll. */
+    /** Kafka's default {@code max.poll.interval.ms}: how long a client may work on its last poll before the failover. */
     public static final Duration WINDOW = Duration.ofMinutes(5);
 
-    /** How long a client may go on committing the records of its last poll from before the failover. */
-    static final Duration LAST_POLL = Duration.ofSeconds(10);
+    /** After that, how long a client must go on advancing to be taken for a reader of this cluster. */
+    static final Duration READ_ON = Duration.ofSeconds(10);
 
     /** A transaction's offsets come from its producer, but its consumer fetched them. */
     public static final String ANY_CLIENT = "";
@@ -42,11 +42,16 @@ public final class EpochlessCommits {
     /**
      * @param end where the records from before the failover end
      * @param stored the group's present offset, or -1
+     * @param nowMillis the time since the failover
      */
     public synchronized boolean isStale(
             String group, Slot slot, String client, long offset, long end, long stored, long nowMillis) {
         Reader reader = new Reader(group, slot, client);
-        if (stored > end || trusted.contains(reader) || trusted.contains(new Reader(group, null, client))) {
+        boolean late = nowMillis >= WINDOW.toMillis();
+        if (stored > end
+                || (late && stored < 0)
+                || trusted.contains(reader)
+                || trusted.contains(new Reader(group, null, client))) {
             return false;
         }
         Suspect suspect = suspects.get(reader);
@@ -57,7 +62,7 @@ public final class EpochlessCommits {
             return offset > end;
         }
         boolean rewound = offset < suspect.offset();
-        boolean readOn = offset > suspect.offset() && nowMillis - suspect.sinceMillis() >= LAST_POLL.toMillis();
+        boolean readOn = late && offset > suspect.offset() && nowMillis - suspect.sinceMillis() >= READ_ON.toMillis();
         if (rewound || readOn) {
             suspects.remove(reader);
             trust(reader);

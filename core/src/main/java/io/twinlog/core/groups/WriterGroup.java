@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param membership the latest record of each membership key, in log order
  */
 public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, List<R> membership) {
-    /** What a promotion keeps of a group. */
-    public record Cut<R>(WriterGroup<R> kept, boolean readLostRecords) {}
+    /**
+     * What a promotion keeps of a group.
+     *
+     * @param keepsMembers whether they may go on as if nothing had happened
+     */
+    public record Cut<R>(WriterGroup<R> kept, boolean readLostRecords, boolean keepsMembers) {}
 
     /** Finds the local partition that an offset was committed for. */
     public interface Partitions {
@@ -33,6 +37,7 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
     public Cut<R> cut(Cuts cuts, Predicate<Slot> linked, Partitions partitions) {
         Map<Slot, Commit> kept = new HashMap<>();
         boolean readLost = false;
+        boolean lostWithoutEpoch = false;
         for (Map.Entry<Slot, Commit> entry : offsets.entrySet()) {
             if (!linked.test(entry.getKey())) {
                 continue;
@@ -47,9 +52,11 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
             } else {
                 kept.put(entry.getKey(), commit.at(CommitLimit.clamp(commit.position(), end)));
                 readLost |= commit.offset() > end.offset();
+                lostWithoutEpoch |= commit.offset() > end.offset() && !commit.hasEpoch();
             }
         }
-        return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost);
+        boolean keepsMembers = !cuts.lossy() || (findsTruncations() && !lostWithoutEpoch);
+        return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost, keepsMembers);
     }
 
     /** This group, with earlier offsets wherever it has none. */
@@ -64,11 +71,11 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
     }
 
     /**
-     * Whether its members may go on after a promotion as if nothing had happened. Once records may be lost, that is safe
-     * only for members whose stale commits show it by their epoch. A transactional group must also go back to its
-     * committed offsets, since outputs that it saw committed may be gone while their inputs survived.
+     * Whether its members are better left running once records may be lost. Their stale commits must show by their
+     * epoch. Members with no offsets would resume from {@code auto.offset.reset}, which skips by default. A transactional
+     * group must go back to its committed offsets, since outputs that it saw committed may be gone.
      */
-    public boolean keepsMembers(boolean lossy) {
-        return !lossy || (!transactional && offsets.values().stream().anyMatch(Commit::hasEpoch));
+    private boolean findsTruncations() {
+        return !transactional && (offsets.isEmpty() || offsets.values().stream().anyMatch(Commit::hasEpoch));
     }
 }

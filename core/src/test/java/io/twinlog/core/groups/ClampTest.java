@@ -8,6 +8,7 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,10 +75,27 @@ class ClampTest {
 
     @Test
     void aFailoverDismissesMembersWhoseCommitsCarryNoEpoch() {
-        var group = new WriterGroup<>(Map.of(new Slot("linked", 0), commit(5, -1)), false, List.of("member"));
+        assertThat(keepsMembers(new Cuts(5, false, CUTS.positions(), Set.of()), false, commit(5, -1)))
+                .isTrue();
+        assertThat(keepsMembers(CUTS, false, commit(5, -1))).isFalse();
+        assertThat(keepsMembers(CUTS, false, commit(901, EPOCH), commit(900, -1)))
+                .isTrue();
+        assertThat(keepsMembers(CUTS, false, commit(5, EPOCH), commit(901, -1))).isFalse();
+    }
 
-        assertThat(group.keepsMembers(false)).isTrue();
-        assertThat(group.keepsMembers(true)).isFalse();
+    @Test
+    void aFailoverKeepsMembersThatHaveNoOffsetsUnlessTheyUseTransactions() {
+        assertThat(keepsMembers(CUTS, false)).isTrue();
+        assertThat(keepsMembers(CUTS, true)).isFalse();
+        assertThat(keepsMembers(CUTS, true, commit(5, EPOCH))).isFalse();
+    }
+
+    private static boolean keepsMembers(Cuts cuts, boolean transactional, Commit... commits) {
+        Map<Slot, Commit> offsets = new HashMap<>();
+        List.of(commits).forEach(commit -> offsets.put(new Slot("linked", offsets.size()), commit));
+        return new WriterGroup<>(offsets, transactional, List.of("member"))
+                .cut(cuts, slot -> true, (slot, id) -> CUT)
+                .keepsMembers();
     }
 
     @Test

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class EpochlessCommitsTest {
     private static final Slot SLOT = new Slot("orders", 0);
     private static final long CUT = 900;
-    private static final long LATER = EpochlessCommits.LAST_POLL.toMillis();
+    private static final long LATER = EpochlessCommits.WINDOW.toMillis();
 
     private final EpochlessCommits commits = new EpochlessCommits();
 
@@ -39,6 +39,19 @@ class EpochlessCommitsTest {
     void aClientThatKeepsReadingIsNotHeldAtTheCut() {
         assertThat(isStale("a", 910, 0)).isTrue();
         assertThat(isStale("a", 920, LATER)).isFalse();
+    }
+
+    @Test
+    void aSlowClientThatStillCommitsItsLastPollIsHeld() {
+        assertThat(isStale("a", 910, 0)).isTrue();
+        assertThat(isStale("a", 920, LATER - 1)).isTrue();
+    }
+
+    @Test
+    void aClientThatWakesLongAfterTheFailoverIsHeldButANewGroupIsNot() {
+        assertThat(isStale("a", 1000, 10 * LATER)).isTrue();
+        assertThat(isStale("a", 1001, 10 * LATER + 1)).isTrue();
+        assertThat(commits.isStale("new", SLOT, "a", 1000, CUT, -1, 10 * LATER)).isFalse();
     }
 
     @Test

@@ -109,10 +109,10 @@ class GroupLedgerTest {
     @Test
     void aGroupIsTransactionalFromItsFirstOpenTransaction() {
         ledger.commit("g", SLOT, commit(5, 1), 0);
-        assertThat(ledger.copy(Set.of("g")).values()).allMatch(group -> group.keepsMembers(true));
+        assertThat(ledger.copy(Set.of("g")).values()).noneMatch(WriterGroup::transactional);
 
         ledger.commitInTransaction(7, "g", SLOT, commit(9, 1), 1);
-        assertThat(ledger.copy(Set.of("g")).values()).noneMatch(group -> group.keepsMembers(true));
+        assertThat(ledger.copy(Set.of("g")).values()).allMatch(WriterGroup::transactional);
     }
 
     /** The answer is worked out backwards: the last write that counts, unless a deletion came after it. */

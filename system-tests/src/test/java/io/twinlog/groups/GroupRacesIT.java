@@ -1,0 +1,242 @@
+package io.twinlog.groups;
+
+import static io.twinlog.groups.Clients.soon;
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rare orders of events around group coordinators and cuts, staged by holding a broker's threads. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(300)
+@SuppressWarnings({"NullAway.Init", "try"})
+class GroupRacesIT {
+    private static final TopicPartition OFFSETS = new TopicPartition("__consumer_offsets", 0);
+    private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+    private static final TopicPartition OFFLINE = new TopicPartition("offline", 0);
+    private static final TopicPartition IDLE = new TopicPartition("idle", 0);
+    private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(5);
+
+    private Sandbox sandbox;
+    private Clients east;
+    private Clients west;
+
+    @BeforeAll
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions()
+                        .internalPartitions(1)
+                        .jvmOption(Breakpoint.OPTION)
+                        .setting("auto.leader.rebalance.enable", "false")
+                        .setting(EAST, "offsets.commit.timeout.ms", "60000")
+                        .setting(WEST, "offsets.retention.check.interval.ms", "200"));
+        east = Clients.direct(sandbox, EAST);
+        west = Clients.direct(sandbox, WEST);
+        east.createTopics(1, ORDERS.topic(), OFFLINE.topic(), IDLE.topic());
+        east.produce(ORDERS, 100);
+        east.reset("group", ORDERS, 1);
+        west.awaitOffset("group", ORDERS, 1);
+    }
+
+    @AfterAll
+    void stop() {
+        sandbox.close();
+    }
+
+    @Test
+    @Order(1)
+    void aCoordinatorWhoseLoadFailedLoadsAgain() throws Exception {
+        Node next = followers(west, WEST, OFFSETS).get(0);
+        try (Breakpoint logEnd = new Breakpoint(
+                sandbox, next, "org.apache.kafka.coordinator.common.runtime.CoordinatorLoaderImpl", "logEndOffset")) {
+            elect(next);
+            // Kafka asks before it reads and after. Both times it hears that the broker does not lead.
+            logEnd.answer(logEnd.await(), -1);
+            logEnd.answer(logEnd.await(), -1);
+        }
+
+        east.reset("group", ORDERS, 2);
+
+        west.awaitOffset("group", ORDERS, 2);
+        assertThat(next.output()).content().contains("Failed to load metadata from " + OFFSETS);
+    }
+
+    @Test
+    @Order(2)
+    void aCoordinatorThatMissedItsHighWatermarkGoesOnCopying() throws Exception {
+        List<Node> followers = followers(west, WEST, OFFSETS);
+        long replicated = highWatermark();
+        try (Breakpoint listening = new Breakpoint(
+                sandbox, followers.get(0), "kafka.coordinator.group.CoordinatorPartitionWriter", "registerListener")) {
+            try (Breakpoint lagging = holdReplication(followers.get(1));
+                    KafkaConsumer<String, String> own = west.consumer("group.id", "own")) {
+                own.committed(Set.of(ORDERS));
+                assertThatThrownBy(
+                                () -> own.commitSync(Map.of(ORDERS, new OffsetAndMetadata(1)), Duration.ofSeconds(1)))
+                        .isInstanceOf(TimeoutException.class);
+                elect(followers.get(0));
+                listening.await();
+            }
+            soon().until(() -> highWatermark() > replicated);
+        }
+
+        east.reset("group", ORDERS, 3);
+
+        west.awaitOffset("group", ORDERS, 3);
+    }
+
+    @Test
+    @Order(3)
+    void aCommitThatOutlastsTheLeaseIsNotAcknowledged() throws Exception {
+        Node coordinator = leader(east, EAST, OFFSETS);
+        CompletableFuture<Errors> answer;
+        try (Breakpoint lagging = holdReplication(followers(east, EAST, OFFSETS).get(0))) {
+            try (Breakpoint admitted =
+                    new Breakpoint(sandbox, coordinator, "io.twinlog.agent.groups.Admission", "applyTo")) {
+                answer = CompletableFuture.supplyAsync(
+                        () -> Clients.commitOnce(coordinator.address(Node.DIRECT), "group", ORDERS, 4, -1));
+                admitted.await();
+            }
+            sandbox.isolate(EAST);
+            Thread.sleep(LONGER_THAN_A_LEASE.toMillis());
+            assertThat(answer).isNotDone();
+        }
+
+        assertThat(answer.get()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        assertThat(east.offset("group", ORDERS))
+                .as("it was written, and refused only then")
+                .isEqualTo(4);
+        sandbox.heal(EAST);
+    }
+
+    @Test
+    @Order(4)
+    void aConsumerWaitsForALateCutAndAMemberWithoutOffsetsKeepsItsPlace() throws Exception {
+        Node cutter = leader(west, WEST, ORDERS);
+        Node absent = followers(west, WEST, ORDERS).get(0);
+        try (RunningConsumer idle = new RunningConsumer(Clients.following(sandbox), "idle", "consumer", IDLE)) {
+            soon().until(idle::isAssigned);
+            // It follows the member in the same log.
+            east.commitExpired("expiring", ORDERS, 5);
+            west.awaitOffset("expiring", ORDERS, 5);
+            OffsetAndMetadata position = writeWhatAFailoverWillCut(absent);
+            sandbox.kill(EAST);
+
+            try (KafkaConsumer<String, String> consumer = west.consumer()) {
+                try (Breakpoint cut = new Breakpoint(sandbox, cutter, "io.twinlog.agent.mirror.Cutter", "findCut")) {
+                    sandbox.twinlog(WEST, "failover");
+                    consumer.assign(List.of(ORDERS));
+                    consumer.seek(ORDERS, position);
+                    assertThat(consumer.poll(Duration.ofSeconds(2))).isEmpty();
+                }
+                west.produce(ORDERS, 1);
+
+                ConsumerRecord<String, String> first = soon().until(
+                                () -> consumer.poll(Duration.ofMillis(50)), records -> !records.isEmpty())
+                        .iterator()
+                        .next();
+                assertThat(first.offset())
+                        .as("after the aborted record and its marker")
+                        .isEqualTo(102);
+            }
+            west.produce(IDLE, 1);
+            west.awaitOffset("idle", IDLE, 1);
+            assertThat(idle.partitionsTaken()).isZero();
+        }
+    }
+
+    @Test
+    @Order(5)
+    void offsetsDoNotExpireJustAfterAFailover() {
+        soon().during(Duration.ofSeconds(1)).until(() -> west.offset("expiring", ORDERS) == 5);
+    }
+
+    /** West gets half of a transaction and 50 records after it. Returns the position of a reader of them all. */
+    private OffsetAndMetadata writeWhatAFailoverWillCut(Node absent) {
+        west.place(OFFLINE, List.of(absent.id()));
+        sandbox.awaitPromotable(WEST);
+        sandbox.stop(absent.name());
+        try (KafkaProducer<String, String> producer = east.producer("transactional.id", "torn")) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            Stream.of(ORDERS, OFFLINE).forEach(to -> producer.send(new ProducerRecord<>(to.topic(), "v")));
+            producer.commitTransaction();
+        }
+        east.awaitEnd(ORDERS, 102);
+        east.produce(ORDERS, 50);
+        soon().until(() -> west.size(ORDERS) == east.size(ORDERS));
+        List<ConsumerRecord<String, String>> all = east.readAll(ORDERS.topic());
+        return new OffsetAndMetadata(152, all.get(all.size() - 1).leaderEpoch(), "");
+    }
+
+    private Breakpoint holdReplication(Node follower) throws Exception {
+        return new Breakpoint(sandbox, follower, "kafka.server.ReplicaFetcherThread", "processPartitionData");
+    }
+
+    private long highWatermark() {
+        return west.admin(admin ->
+                        admin.listOffsets(Map.of(OFFSETS, OffsetSpec.latest())).partitionResult(OFFSETS))
+                .offset();
+    }
+
+    /** Makes a broker of west the coordinator. */
+    private void elect(Node next) {
+        List<Integer> replicas = new ArrayList<>(List.of(next.id()));
+        sandbox.west().brokers().stream()
+                .map(Node::id)
+                .filter(id -> id != next.id())
+                .forEach(replicas::add);
+        west.place(OFFSETS, replicas);
+        west.admin(admin ->
+                admin.electLeaders(ElectionType.PREFERRED, Set.of(OFFSETS)).partitions());
+    }
+
+    private Node leader(Clients clients, String cluster, TopicPartition partition) {
+        int leader = clients.describe(partition).leader().id();
+        return sandbox.cluster(cluster).brokers().stream()
+                .filter(broker -> broker.id() == leader)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Node> followers(Clients clients, String cluster, TopicPartition partition) {
+        Node leader = leader(clients, cluster, partition);
+        return sandbox.cluster(cluster).brokers().stream()
+                .filter(broker -> !broker.equals(leader))
+                .toList();
+    }
+}
