@@ -21,12 +21,19 @@ final class Replica {
     /** The log holds no commit marker from {@code from} until {@code until}, where it holds one if {@code found}. */
     private record Scan(int truncations, long from, long until, boolean found) {}
 
+    /** @param during compared by identity */
+    private record Answer(Object during, int version, Kept kept) {}
+
     private final UnifiedLog log;
     private final PartitionId id;
     private final CommitTrail trail = new CommitTrail();
     private final AtomicInteger truncations = new AtomicInteger();
     private final Map<Long, LogOffsetMetadata> bounds = new ConcurrentHashMap<>();
+    /** Raised after each change that {@link #kept} depends on. */
+    private final AtomicInteger version = new AtomicInteger();
+
     private volatile @Nullable Scan scan;
+    private volatile @Nullable Answer answer;
 
     Replica(UnifiedLog log) {
         this.log = log;
@@ -39,14 +46,38 @@ final class Replica {
         return id;
     }
 
-    CommitTrail trail() {
-        return trail;
+    void start() {
+        trail.startAt(log.logEndOffset());
+        version.incrementAndGet();
+    }
+
+    void committed(long firstOffset, long markerOffset) {
+        trail.committed(firstOffset, markerOffset);
+        version.incrementAndGet();
     }
 
     void truncated() {
         trail.truncatedTo(log.logEndOffset());
         truncations.incrementAndGet();
         bounds.clear();
+        version.incrementAndGet();
+    }
+
+    int version() {
+        return version.get();
+    }
+
+    void remember(Object during, int asOf, Kept kept) {
+        answer = new Answer(during, asOf, kept);
+    }
+
+    /** The answer that was remembered during either, unless the log has changed since. */
+    @Nullable
+    Kept remembered(Object during, Object orDuring) {
+        Answer last = answer;
+        return last != null && (last.during() == during || last.during() == orDuring) && last.version() == version()
+                ? last.kept()
+                : null;
     }
 
     /**
@@ -112,6 +143,7 @@ final class Replica {
         long marker = Logs.firstCommit(log, from, until);
         Scan read = new Scan(before, from, marker, marker < until);
         scan = read;
+        version.incrementAndGet();
         return read;
     }
 }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +39,10 @@ final class ReplicaCoverage implements Coverage {
     private static final Mark EVERYTHING = new Mark(Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
     private static final Duration TIDY_PAUSE = Duration.ofMillis(500);
 
-    private record Points(LinkView view, Map<UUID, StoredPoint> byLink) {}
+    /** @param era stays the same object while marks only rise, which is until a link or a point's generation changes */
+    private record Points(LinkView view, Map<UUID, StoredPoint> byLink, Era era) {}
+
+    private record Era(List<Link> links, List<Integer> generations, boolean writesOnly) {}
 
     private final Broker broker;
     private final Loop loop;
@@ -80,28 +84,49 @@ final class ReplicaCoverage implements Coverage {
 
     /** The link's point as the broker's latest view has it. */
     StoredPoint point(Link link) {
-        Points now = points;
-        if (now == null || now.view() != broker.view()) {
-            now = refresh();
-        }
-        StoredPoint point = now.byLink().get(link.spec().id());
+        StoredPoint point = points().byLink().get(link.spec().id());
         return point == null ? new StoredPoint() : point;
     }
 
-    /** How far readers of a log may go. Never reads the log, and so may hold them further back for a moment. */
+    /**
+     * How far readers of a log may go. Never reads the log, and so may hold them further back for a moment. Each fetch
+     * asks this of every partition in its session, so the answer is remembered.
+     */
     Kept readable(UnifiedLog log) {
-        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
-        if (link == null
-                || (link.phase().writerSide() && !broker.service(Openings.class).awaitsCut(log))) {
+        Points now = points();
+        if (now.era().writesOnly() && !awaitsCut(log)) {
+            return Kept.ALL;
+        }
+        Replica known = replicas.get(log.producerStateManager());
+        Kept kept = known == null ? null : known.remembered(now.era(), now);
+        if (kept == null) {
+            kept = judge(log, now);
+        }
+        if (kept.cutOffset() != Long.MAX_VALUE) {
+            held.add(log.topicPartition());
+        }
+        return kept;
+    }
+
+    private Kept judge(UnifiedLog log, Points now) {
+        Link link = now.view().linkOfTopic(log.topicPartition().topic());
+        if (link == null || (link.phase().writerSide() && !awaitsCut(log))) {
             return Kept.ALL;
         }
         Replica replica = replica(log);
+        int version = replica.version();
         Kept kept = replica.kept(mark(link, replica.id()), false);
-        if (kept.cutOffset() == Long.MAX_VALUE) {
-            return kept;
-        }
-        held.add(log.topicPartition());
+        replica.remember(kept.cutOffset() == Long.MAX_VALUE ? now.era() : now, version, kept);
         return kept;
+    }
+
+    private boolean awaitsCut(UnifiedLog log) {
+        return broker.service(Openings.class).awaitsCut(log);
+    }
+
+    private Points points() {
+        Points now = points;
+        return now == null || now.view() != broker.view() ? refresh() : now;
     }
 
     Replica replica(UnifiedLog log) {
@@ -114,14 +139,14 @@ final class ReplicaCoverage implements Coverage {
         if (replica != null) {
             return replica;
         }
-        made.trail().startAt(log.logEndOffset());
+        made.start();
         return made;
     }
 
     void markerAppended(ProducerStateManager producers, CompletedTxn transaction) {
         Replica replica = replicas.get(producers);
         if (replica != null && !transaction.isAborted()) {
-            replica.trail().committed(transaction.firstOffset(), transaction.lastOffset());
+            replica.committed(transaction.firstOffset(), transaction.lastOffset());
         }
     }
 
@@ -176,7 +201,7 @@ final class ReplicaCoverage implements Coverage {
         LinkView view = broker.view();
         Points before = points;
         if (before != null && before.view().image().configs() == view.image().configs()) {
-            return points = new Points(view, before.byLink());
+            return points = new Points(view, before.byLink(), before.era());
         }
         Map<UUID, StoredPoint> byLink = new HashMap<>();
         for (Link link : view.links()) {
@@ -189,7 +214,15 @@ final class ReplicaCoverage implements Coverage {
                             .orElseThrow());
             byLink.put(link.spec().id(), point);
         }
-        return points = new Points(view, byLink);
+        Era era = new Era(
+                view.links(),
+                view.links().stream()
+                        .map(link -> Objects.requireNonNull(
+                                        byLink.get(link.spec().id()))
+                                .generation())
+                        .toList(),
+                view.links().stream().allMatch(link -> link.phase().writerSide()));
+        return points = new Points(view, byLink, before != null && before.era().equals(era) ? before.era() : era);
     }
 
     /** Starts a trail for each standby replica, reads what the trail cannot tell, and forgets the other replicas. */
