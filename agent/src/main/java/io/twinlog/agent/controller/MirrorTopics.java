@@ -28,8 +28,8 @@ import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 
 /**
- * Makes and drops the standby's topics, and makes Twinlog's own. Kafka checks and places each one, and a copy then gets
- * the writer's topic ID. A record that cannot be replayed kills the controller, so names and IDs are checked here first.
+ * Makes and drops the standby's topics, and makes Twinlog's own. Kafka checks each one, and a copy then gets
+ * the writer's topic ID and {@link TwinLeaders}. A record that cannot be replayed kills the controller, so names and IDs are checked here first.
  */
 final class MirrorTopics {
     /** A wider topic is created with this many partitions, and grown by later calls. */
@@ -55,7 +55,7 @@ final class MirrorTopics {
                 if (!seen.add(topic.name()) || !seen.add(topic.id())) {
                     throw new Refusal("It is listed twice.");
                 }
-                if (!batch.offer(plan(topic))) {
+                if (!batch.offer(TwinLeaders.place(quorum, topic, plan(topic)))) {
                     break;
                 }
             } catch (ApiException | Refusal e) {

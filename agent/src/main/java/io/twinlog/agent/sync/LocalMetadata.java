@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.image.MetadataDelta;
@@ -140,12 +142,19 @@ final class LocalMetadata {
                 .mapToInt(partition -> partition.replicas.length - partition.removingReplicas.length)
                 .min()
                 .orElse(1);
+        int[] brokers = image.cluster().brokers().keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+        List<Integer> leaders = IntStream.range(0, topic.partitions().size())
+                .mapToObj(index -> Arrays.binarySearch(brokers, Objects.requireNonNull(topic.partitions().get(index)).replicas[0]))
+                // A broker that was unregistered has no rank, so its neighbour stands in.
+                .map(rank -> rank >= 0 ? rank : Math.max(0, -rank - 2))
+                .toList();
         return new TopicSpec(
                 topic.name(),
                 LinkView.id(topic.id()),
                 topic.partitions().size(),
                 replicas,
-                image.configs().configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name())));
+                image.configs().configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name())),
+ leaders);
     }
 
     private Map<String, String> defaults(MetadataImage image) {

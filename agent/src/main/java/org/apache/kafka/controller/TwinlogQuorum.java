@@ -23,6 +23,8 @@ import org.apache.kafka.image.writer.ImageWriterOptions;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.placement.PartitionAssignment;
+import org.apache.kafka.metadata.placement.PlacementSpec;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 
 /**
@@ -120,6 +122,17 @@ public final class TwinlogQuorum {
         var result = controller.replicationControl().createPartitions(context(), List.of(request));
         var answer = result.response().get(0);
         return unlessFailed(new ApiError(answer.errorCode(), answer.errorMessage()), result);
+    }
+
+    /** Where Kafka would put so many partitions. */
+    public List<PartitionAssignment> placements(int count, int replicas) {
+        return controller.clusterControl().replicaPlacer()
+                .place(new PlacementSpec(0, count, (short) replicas), controller.replicationControl().clusterDescriber)
+                .assignments();
+    }
+
+    public boolean isActive(int broker) {
+        return controller.clusterControl().isActive(broker);
     }
 
     public List<ApiMessageAndVersion> planSettings(

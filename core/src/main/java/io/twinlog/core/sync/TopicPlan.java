@@ -47,6 +47,7 @@ public record TopicPlan(
                 new TreeSet<>());
         Map<String, String> inherited = TopicSettings.inherited(writer, standby);
         Function<TopicSpec, Map<String, String>> settingsOf = source -> plan.settings(source, inherited, knownSettings);
+        Twins twins = new Twins(writer.brokers(), standby.brokers());
         for (Shadow shadow : Shadow.values()) {
             writer.source(shadow).ifPresent(source -> {
                 String name = shadow.topic(link);
@@ -54,9 +55,9 @@ public record TopicPlan(
                 UUID id = copy != null ? copy.id() : UUID.randomUUID();
                 plan.compare(
                         new TopicSpec(
-                                name, id, source.partitions(), source.replicationFactor(), settingsOf.apply(source)),
+                                name, id, source.partitions(), source.replicationFactor(), settingsOf.apply(source), source.leaders()),
                         copy,
-                        standby.brokers());
+                        twins);
             });
         }
         Map<String, TopicSpec> unmatched = new TreeMap<>(standby.byName());
@@ -72,9 +73,9 @@ public record TopicPlan(
                                 source.id(),
                                 source.partitions(),
                                 source.replicationFactor(),
-                                settingsOf.apply(source)),
+                                settingsOf.apply(source), source.leaders()),
                         copy,
-                        standby.brokers());
+                        twins);
             }
         }
         plan.orphans.addAll(unmatched.values());
@@ -93,8 +94,8 @@ public record TopicPlan(
         return settings;
     }
 
-    private void compare(TopicSpec wanted, @Nullable TopicSpec copy, int brokers) {
-        int replicas = copy != null ? copy.replicationFactor() : Math.min(wanted.replicationFactor(), brokers);
+    private void compare(TopicSpec wanted, @Nullable TopicSpec copy, Twins twins) {
+        int replicas = copy != null ? copy.replicationFactor() : Math.min(wanted.replicationFactor(), twins.standbyBrokers());
         if (replicas < wanted.replicationFactor()) {
             weaker.add(wanted.name());
         }
@@ -104,7 +105,7 @@ public record TopicPlan(
         if (copy == null
                 || copy.partitions() < wanted.partitions()
                 || !TopicSettings.shared(copy.settings()).equals(wanted.settings())) {
-            changes.add(new TopicSpec(wanted.name(), wanted.id(), wanted.partitions(), replicas, wanted.settings()));
+            changes.add(new TopicSpec(wanted.name(), wanted.id(), wanted.partitions(), replicas, wanted.settings(), twins.leaders(wanted)));
         }
     }
 

@@ -1,7 +1,9 @@
 package io.twinlog.core.sync;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -9,9 +11,22 @@ import java.util.UUID;
  * A topic as one cluster has it, or should.
  *
  * @param settings those set on the topic itself
+ * @param leaders each partition's preferred leader, as its rank among the cluster's broker IDs; empty if any will do
  */
-public record TopicSpec(String name, UUID id, int partitions, int replicationFactor, Map<String, String> settings) {
+public record TopicSpec(
+        String name,
+        UUID id,
+        int partitions,
+        int replicationFactor,
+        Map<String, String> settings,
+        List<Integer> leaders) {
     public TopicSpec {
         settings = Collections.unmodifiableMap(new TreeMap<>(settings));
+        // Release 0.1.0 sends none.
+        leaders = List.copyOf(Objects.requireNonNullElse(leaders, List.of()));
+    }
+
+    public TopicSpec(String name, UUID id, int partitions, int replicationFactor, Map<String, String> settings) {
+        this(name, id, partitions, replicationFactor, settings, List.of());
     }
 }
