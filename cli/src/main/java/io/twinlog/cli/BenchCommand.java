@@ -2,12 +2,14 @@ package io.twinlog.cli;
 
 import io.twinlog.lab.bench.Bench;
 import io.twinlog.lab.bench.Comparison;
+import io.twinlog.lab.bench.Contender;
 import io.twinlog.lab.bench.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -27,6 +29,27 @@ final class BenchCommand extends Narrated {
             description = "MirrorMaker 2's jars.")
     Path libs;
 
+    @Option(
+            names = "--contenders",
+            paramLabel = "NAME",
+            split = ",",
+            defaultValue = "stock,twinlog,mm2,mm2_batched",
+            description = "The pairs to run.")
+    Set<Contender> contenders;
+
+    @Option(names = "--brokers", paramLabel = "N", defaultValue = "3", description = "Of each cluster.")
+    int brokers;
+
+    @Option(
+            names = "--record-bytes",
+            paramLabel = "N",
+            defaultValue = "5000",
+            description = "The mean size of a value.")
+    int recordBytes;
+
+    @Option(names = "--secured", description = "TLS, logins and ACLs on every listener.")
+    boolean secured;
+
     @Option(names = "--partitions", paramLabel = "N", defaultValue = "600", description = "In six topics.")
     int partitions;
 
@@ -40,7 +63,7 @@ final class BenchCommand extends Narrated {
     @Option(
             names = "--backlog-mb",
             paramLabel = "MB",
-            defaultValue = "2000",
+            defaultValue = "8000",
             description = "Each backlog, before compression.")
     int backlogMb;
 
@@ -54,14 +77,14 @@ final class BenchCommand extends Narrated {
     @Option(
             names = "--seconds",
             paramLabel = "N",
-            defaultValue = "4",
+            defaultValue = "20",
             description = "The length of each steady measurement.")
     int seconds;
 
     @Option(
             names = "--warm-up",
             paramLabel = "SECONDS",
-            defaultValue = "30",
+            defaultValue = "90",
             description = "Steady traffic before any measurement.")
     int warmUpSeconds;
 
@@ -86,12 +109,25 @@ final class BenchCommand extends Narrated {
             names = "--base-port",
             paramLabel = "PORT",
             showDefaultValue = Visibility.NEVER,
-            description = "The first of 400 ports. Default: any free ranges.")
+            description = "The first of 800 ports. Default: any free ranges.")
     int basePort;
 
     @Override
     void perform() throws IOException {
-        Plan plan = new Plan(partitions, rateMbS, backlogMb, rounds, seconds, warmUpSeconds, rttMs, libs, jvmOptions);
+        Plan plan = new Plan(
+                contenders,
+                brokers,
+                partitions,
+                recordBytes,
+                rateMbS,
+                backlogMb,
+                rounds,
+                seconds,
+                warmUpSeconds,
+                rttMs,
+                secured,
+                libs,
+                jvmOptions);
         Path folder = dir == null ? Files.createTempDirectory("twinlog-bench") : dir;
         Comparison comparison = new Bench(plan, folder, basePort, this::narrate).run();
         if (dir == null) {

@@ -40,17 +40,22 @@ class FetchPathIT {
     void aCopyIsLedByTheTwinOfItsSourcesLeaderAlsoWhenItGrows() {
         List<Integer> leaders = List.of(103, 103, 101, 102, 102, 102);
         Map<Integer, List<Integer>> first = Map.of(0, List.of(103, 101), 1, List.of(103, 102), 2, List.of(101, 102));
-        east.admin(admin -> admin.createTopics(List.of(new NewTopic("twins", first))).all());
+        east.admin(admin ->
+                admin.createTopics(List.of(new NewTopic("twins", first))).all());
         eventually().until(() -> west.describe(new TopicPartition("twins", 2)) != null);
         List<List<Integer>> more = List.of(List.of(102, 101), List.of(102, 103), List.of(102, 101));
-        east.admin(admin -> admin.createPartitions(Map.of("twins", NewPartitions.increaseTo(6, more))).all());
+        east.admin(admin -> admin.createPartitions(Map.of("twins", NewPartitions.increaseTo(6, more)))
+                .all());
 
         for (int index = 0; index < leaders.size(); index++) {
             TopicPartition partition = new TopicPartition("twins", index);
             int twin = leaders.get(index) + 100;
             eventually().untilAsserted(() -> {
                 assertThat(west.describe(partition).leader().id()).isEqualTo(twin);
-                assertThat(west.describe(partition).isr()).extracting(Node::id).hasSize(2).contains(twin);
+                assertThat(west.describe(partition).isr())
+                        .extracting(Node::id)
+                        .hasSize(2)
+                        .contains(twin);
             });
             east.write(partition, List.of("a=1"));
             eventually().untilAsserted(() -> assertThat(west.read(partition)).containsExactly("a=1"));

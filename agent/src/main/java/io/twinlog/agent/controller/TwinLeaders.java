@@ -33,13 +33,16 @@ final class TwinLeaders {
         if (partitions.isEmpty()) {
             return records;
         }
-        List<Integer> brokers = quorum.brokers().stream().map(BrokerRegistration::id).sorted().toList();
+        List<Integer> brokers =
+                quorum.brokers().stream().map(BrokerRegistration::id).sorted().toList();
         Map<Integer, Deque<PartitionAssignment>> offers = new HashMap<>();
         int replicas = partitions.get(0).replicas().size();
-        for (PartitionAssignment offer : quorum.placements(partitions.size() + SPARE_ROUNDS * brokers.size(), replicas)) {
+        for (PartitionAssignment offer :
+                quorum.placements(partitions.size() + SPARE_ROUNDS * brokers.size(), replicas)) {
             int leader = offer.replicas().get(0);
             if (quorum.isActive(leader)) {
-                offers.computeIfAbsent(brokers.indexOf(leader), rank -> new ArrayDeque<>()).add(offer);
+                offers.computeIfAbsent(brokers.indexOf(leader), rank -> new ArrayDeque<>())
+                        .add(offer);
             }
         }
         for (PartitionRecord partition : partitions) {
@@ -47,8 +50,11 @@ final class TwinLeaders {
             if (inTurn != null) {
                 PartitionAssignment offer = inTurn.remove();
                 inTurn.add(offer);
-                partition.setReplicas(offer.replicas())
-                        .setIsr(offer.replicas().stream().filter(quorum::isActive).toList())
+                partition
+                        .setReplicas(offer.replicas())
+                        .setIsr(offer.replicas().stream()
+                                .filter(quorum::isActive)
+                                .toList())
                         .setLeader(offer.replicas().get(0));
                 // Old metadata versions have no directories.
                 if (!partition.directories().isEmpty()) {

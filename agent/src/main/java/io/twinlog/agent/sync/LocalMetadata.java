@@ -142,9 +142,13 @@ final class LocalMetadata {
                 .mapToInt(partition -> partition.replicas.length - partition.removingReplicas.length)
                 .min()
                 .orElse(1);
-        int[] brokers = image.cluster().brokers().keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+        int[] brokers = image.cluster().brokers().keySet().stream()
+                .mapToInt(Integer::intValue)
+                .sorted()
+                .toArray();
         List<Integer> leaders = IntStream.range(0, topic.partitions().size())
-                .mapToObj(index -> Arrays.binarySearch(brokers, Objects.requireNonNull(topic.partitions().get(index)).replicas[0]))
+                .mapToObj(index -> Arrays.binarySearch(
+                        brokers, Objects.requireNonNull(topic.partitions().get(index)).replicas[0]))
                 // A broker that was unregistered has no rank, so its neighbour stands in.
                 .map(rank -> rank >= 0 ? rank : Math.max(0, -rank - 2))
                 .toList();
@@ -154,7 +158,7 @@ final class LocalMetadata {
                 topic.partitions().size(),
                 replicas,
                 image.configs().configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name())),
- leaders);
+                leaders);
     }
 
     private Map<String, String> defaults(MetadataImage image) {

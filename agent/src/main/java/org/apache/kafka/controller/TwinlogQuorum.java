@@ -126,7 +126,9 @@ public final class TwinlogQuorum {
 
     /** Where Kafka would put so many partitions. */
     public List<PartitionAssignment> placements(int count, int replicas) {
-        return controller.clusterControl().replicaPlacer()
+        return controller
+                .clusterControl()
+                .replicaPlacer()
                 .place(new PlacementSpec(0, count, (short) replicas), controller.replicationControl().clusterDescriber)
                 .assignments();
     }

@@ -55,7 +55,12 @@ public record TopicPlan(
                 UUID id = copy != null ? copy.id() : UUID.randomUUID();
                 plan.compare(
                         new TopicSpec(
-                                name, id, source.partitions(), source.replicationFactor(), settingsOf.apply(source), source.leaders()),
+                                name,
+                                id,
+                                source.partitions(),
+                                source.replicationFactor(),
+                                settingsOf.apply(source),
+                                source.leaders()),
                         copy,
                         twins);
             });
@@ -73,7 +78,8 @@ public record TopicPlan(
                                 source.id(),
                                 source.partitions(),
                                 source.replicationFactor(),
-                                settingsOf.apply(source), source.leaders()),
+                                settingsOf.apply(source),
+                                source.leaders()),
                         copy,
                         twins);
             }
@@ -95,7 +101,8 @@ public record TopicPlan(
     }
 
     private void compare(TopicSpec wanted, @Nullable TopicSpec copy, Twins twins) {
-        int replicas = copy != null ? copy.replicationFactor() : Math.min(wanted.replicationFactor(), twins.standbyBrokers());
+        int replicas =
+                copy != null ? copy.replicationFactor() : Math.min(wanted.replicationFactor(), twins.standbyBrokers());
         if (replicas < wanted.replicationFactor()) {
             weaker.add(wanted.name());
         }
@@ -105,7 +112,13 @@ public record TopicPlan(
         if (copy == null
                 || copy.partitions() < wanted.partitions()
                 || !TopicSettings.shared(copy.settings()).equals(wanted.settings())) {
-            changes.add(new TopicSpec(wanted.name(), wanted.id(), wanted.partitions(), replicas, wanted.settings(), twins.leaders(wanted)));
+            changes.add(new TopicSpec(
+                    wanted.name(),
+                    wanted.id(),
+                    wanted.partitions(),
+                    replicas,
+                    wanted.settings(),
+                    twins.leaders(wanted)));
         }
     }
 

@@ -39,11 +39,13 @@ class TwinsTest {
     @Test
     void aTopicFromTheFirstReleaseAsksForNoLeaders() {
         String old = "{\"name\":\"a\",\"id\":\"%s\",\"partitions\":2,\"replication_factor\":3,\"settings\":{}}";
-        assertThat(new Twins(3, 3).leaders(Json.read(old.formatted(new UUID(1, 2)), TopicSpec.class))).isEmpty();
+        assertThat(new Twins(3, 3).leaders(Json.read(old.formatted(new UUID(1, 2)), TopicSpec.class)))
+                .isEmpty();
     }
 
     private static TopicSpec striped(int partitions, int brokers) {
-        List<Integer> leaders = IntStream.range(0, partitions).mapToObj(i -> i % brokers).toList();
+        List<Integer> leaders =
+                IntStream.range(0, partitions).mapToObj(i -> i % brokers).toList();
         return new TopicSpec("orders", new UUID(partitions, brokers), partitions, 3, Map.of(), leaders);
     }
 }

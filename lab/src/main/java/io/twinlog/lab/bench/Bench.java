@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * together on the same records, and are then measured in turn while the others idle.
  */
 public final class Bench {
-    private static final int PORTS_A_PAIR = 100;
+    private static final int PORTS_A_PAIR = 200;
 
     private final Plan plan;
     private final Path dir;
@@ -38,7 +38,6 @@ public final class Bench {
             Threads.each(pairs.values(), Pair::warmUp);
             measure();
             Threads.each(mirrored(), Pair::consume);
-            narrator.accept("Checking every record of every copy");
             Threads.each(mirrored(), Pair::checkCopy);
             narrator.accept("Killing the writers");
             Threads.each(mirrored(), pair -> pair.figures.groups().addAll(pair.failOver()));
@@ -52,9 +51,9 @@ public final class Bench {
     }
 
     private void start() {
-        narrator.accept("Starting four pairs of clusters in " + dir);
-        Data data = new Data(Pair.partitions(plan.partitions()));
-        Threads.each(List.of(Contender.values()), contender -> {
+        narrator.accept("Starting the clusters in " + dir);
+        Data data = new Data(Pair.partitions(plan.partitions()), plan.recordBytes());
+        Threads.each(plan.contenders(), contender -> {
             int port = basePort == 0 ? 0 : basePort + contender.ordinal() * PORTS_A_PAIR;
             Pair pair = new Pair(contender, plan, data, dir.resolve(contender.toString()), port);
             pairs.put(contender, pair);
@@ -69,11 +68,13 @@ public final class Bench {
         }
         narrator.accept("Lag");
         mirrored().forEach(pair -> pair.figures.lag().add(pair.lag()));
+        Threads.each(pairs.values(), Pair::checkAndDiscard);
         for (int round = 1; round <= plan.rounds(); round++) {
             narrator.accept("Catch-up, round " + round);
-            inTurn(round).stream()
-                    .filter(Pair::mirrors)
-                    .forEach(pair -> pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add));
+            inTurn(round).stream().filter(Pair::mirrors).forEach(pair -> {
+                pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add);
+                pair.checkAndDiscard();
+            });
         }
     }
 

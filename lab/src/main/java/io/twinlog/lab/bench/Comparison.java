@@ -1,7 +1,6 @@
 package io.twinlog.lab.bench;
 
 import static io.twinlog.lab.bench.Contender.MM2;
-import static io.twinlog.lab.bench.Contender.MM2_BATCHED;
 import static io.twinlog.lab.bench.Contender.STOCK;
 import static io.twinlog.lab.bench.Contender.TWINLOG;
 import static java.util.stream.Collectors.joining;
@@ -18,7 +17,7 @@ import java.util.function.ToDoubleFunction;
 
 /** The outcome of a benchmark. Ratios are Twinlog's median over the other's. */
 public record Comparison(Map<Contender, Figures> contenders, Map<String, Double> ratios) {
-    /** Catch-up is set against whichever setting of MirrorMaker did better. */
+    /** Catch-up is set against whichever setting of MirrorMaker did better. A ratio needs its contenders. */
     static Comparison of(Map<Contender, Figures> all) {
         ToDoubleFunction<Contender> speed = medians(all, Figures::catchUp, CatchUp::mbS);
         ToDoubleFunction<Contender> cost =
@@ -28,11 +27,23 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
         ToDoubleFunction<Contender> added = one -> cores.applyAsDouble(one) - cores.applyAsDouble(STOCK);
         ToDoubleFunction<Contender> p99 = medians(all, Figures::steady, Steady::produceP99Ms);
         Map<String, Double> ratios = new LinkedHashMap<>();
-        ratios.put("catch_up_ratio", Math.min(over(speed, MM2), over(speed, MM2_BATCHED)));
-        ratios.put("catch_up_cpu_ratio", Math.max(over(cost, MM2), over(cost, MM2_BATCHED)));
-        ratios.put("steady_cpu_ratio", over(added, MM2));
-        ratios.put("steady_cpu_ratio_batched", over(added, MM2_BATCHED));
-        ratios.put("produce_p99_ratio", over(p99, STOCK));
+        List<Contender> peers =
+                all.keySet().stream().filter(Contender::isMirrorMaker).toList();
+        if (all.containsKey(TWINLOG)) {
+            peers.stream()
+                    .mapToDouble(peer -> over(speed, peer))
+                    .min()
+                    .ifPresent(ratio -> ratios.put("catch_up_ratio", ratio));
+            peers.stream()
+                    .mapToDouble(peer -> over(cost, peer))
+                    .max()
+                    .ifPresent(ratio -> ratios.put("catch_up_cpu_ratio", ratio));
+        }
+        if (all.containsKey(TWINLOG) && all.containsKey(STOCK)) {
+            peers.forEach(peer ->
+                    ratios.put(peer == MM2 ? "steady_cpu_ratio" : "steady_cpu_ratio_batched", over(added, peer)));
+            ratios.put("produce_p99_ratio", over(p99, STOCK));
+        }
         return new Comparison(all, ratios);
     }
 

@@ -13,6 +13,10 @@ public enum Contender {
     /** MirrorMaker 2, gathering records for 100 ms to save CPU. */
     MM2_BATCHED;
 
+    boolean isMirrorMaker() {
+        return this == MM2 || this == MM2_BATCHED;
+    }
+
     @JsonValue
     @Override
     public String toString() {

@@ -11,15 +11,16 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The records, which follow from their numbers alone: JSON-like text of uneven sizes, on Zipf partitions. */
 final class Data {
-    static final int MEAN_BYTES = 5_000;
     private static final int POOL_BYTES = 1 << 26;
     private static final List<String> STATES = List.of("authorised", "captured", "settled", "refunded", "declined");
     private static final List<String> CURRENCIES = List.of("EUR", "USD", "GBP", "JPY");
 
     private final byte[] pool;
     private final List<TopicPartition> partitions;
+    private final int meanBytes;
 
-    Data(List<TopicPartition> partitions) {
+    Data(List<TopicPartition> partitions, int meanBytes) {
+        this.meanBytes = meanBytes;
         this.partitions = partitions;
         SplittableRandom random = new SplittableRandom(0);
         StringBuilder text = new StringBuilder();
@@ -46,7 +47,7 @@ final class Data {
     ProducerRecord<byte[], byte[]> record(long number) {
         SplittableRandom random = new SplittableRandom(number);
         TopicPartition partition = partitions.get((int) Math.pow(partitions.size() + 1, random.nextDouble()) - 1);
-        int bytes = random.nextInt(MEAN_BYTES / 10, MEAN_BYTES * 19 / 10);
+        int bytes = random.nextInt(meanBytes / 10, meanBytes * 19 / 10);
         int from = random.nextInt(POOL_BYTES - bytes);
         byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(number).array();
         return new ProducerRecord<>(

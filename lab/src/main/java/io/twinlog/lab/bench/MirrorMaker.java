@@ -22,8 +22,10 @@ final class MirrorMaker implements Mirror {
 
     MirrorMaker(Sandbox sandbox, Path libs, boolean batched) {
         Map<String, String> settings = tuned();
-        settings.put("east.bootstrap.servers", sandbox.east().peer());
-        settings.put("west.bootstrap.servers", sandbox.west().direct());
+        Pair.connection(sandbox, sandbox.east().peer())
+                .forEach((name, value) -> settings.put("east." + name, value.toString()));
+        Pair.connection(sandbox, sandbox.west().direct())
+                .forEach((name, value) -> settings.put("west." + name, value.toString()));
         settings.putAll(batched ? BATCHED : Map.of());
         List<String> jvm = List.of(
                 "-Xms2g",

@@ -14,6 +14,7 @@ import io.twinlog.lab.bench.Site.Digest;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.lab.sandbox.User;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,11 @@ final class Pair implements AutoCloseable {
     /** The first second of traffic after a pause is not measured. */
     private static final int LEAD_IN_S = 1;
 
+    private static final int WARM_UP_MB = 1_000;
+
+    /** For the segments of discarded records to be rolled and deleted. */
+    private static final Duration DELETION = Duration.ofMillis(2_500);
+
     final Contender contender;
     final Figures figures = new Figures();
 
@@ -50,18 +56,24 @@ final class Pair implements AutoCloseable {
     private final Producers producers;
     private final Groups groups;
     private @Nullable Mirror mirror;
+    private long discarded;
 
     Pair(Contender contender, Plan plan, Data data, Path dir, int basePort) {
         this.contender = contender;
         this.plan = plan;
         sandbox = Sandbox.up(dir, options(contender, plan, basePort));
-        writer = new Site(sandbox.clientSettings(sandbox.east().direct()), data.partitions());
-        standby = new Site(sandbox.clientSettings(sandbox.west().direct()), data.partitions());
+        writer = new Site(connection(sandbox, sandbox.east().direct()), data.partitions());
+        standby = new Site(connection(sandbox, sandbox.west().direct()), data.partitions());
         String applications = contender == Contender.TWINLOG
                 ? sandbox.east().clients()
                 : sandbox.east().direct();
-        producers = new Producers(sandbox.clientSettings(applications), data);
+        producers = new Producers(connection(sandbox, applications), data);
         groups = new Groups(writer, standby);
+    }
+
+    /** One user does everything, since only it exists on both clusters from the start. */
+    static Map<String, Object> connection(Sandbox sandbox, String bootstrap) {
+        return sandbox.clientSettings(User.OPERATOR, bootstrap);
     }
 
     /** Neighbours in the list, and so the hottest partitions, are in different topics. */
@@ -74,13 +86,21 @@ final class Pair implements AutoCloseable {
     private static SandboxOptions options(Contender contender, Plan plan, int basePort) {
         SandboxOptions options = new SandboxOptions()
                 .withoutLink()
+                .brokers(plan.brokers())
                 .fullSpeed(true)
                 .heap("2g")
                 .rttMs(plan.rttMs())
                 .jvmOption("-Xms1g")
                 .jvmOption("-XX:CICompilerCount=4")
                 .setting("num.network.threads", "3")
-                .setting("num.io.threads", "8");
+                .setting("num.io.threads", "8")
+                // So that discarded records free their space at once.
+                .setting("log.initial.task.delay.ms", "0")
+                .setting("log.retention.check.interval.ms", "1000")
+                .setting("log.segment.delete.delay.ms", "0");
+        if (plan.secured()) {
+            options.secured().setting("super.users", "User:CN=east;User:CN=west;User:" + User.OPERATOR.login());
+        }
         plan.jvmOptions().forEach(options::jvmOption);
         if (basePort != 0) {
             options.basePort(basePort);
@@ -113,7 +133,8 @@ final class Pair implements AutoCloseable {
     void warmUp() {
         int turns = 3;
         for (int i = 0; i < turns; i++) {
-            catchUp(Math.max(1, plan.backlogMb() / 2));
+            catchUp(Math.min(WARM_UP_MB, plan.backlogMb()));
+            checkAndDiscard();
             producers.steady(plan.recordsPerS(), Math.max(1, plan.warmUpSeconds() / turns));
             awaitCopied();
         }
@@ -139,7 +160,7 @@ final class Pair implements AutoCloseable {
         int count = plan.recordsPerS() * (LEAD_IN_S + plan.seconds());
         long first = producers.sent();
         long[] readNanos = new long[count];
-        String[] partition = new String[count];
+        int[] partition = new int[count];
         Sent sent;
         try (KafkaConsumer<byte[], byte[]> consumer = standby.consumer(standby.ends())) {
             CompletableFuture<Sent> sending =
@@ -147,7 +168,7 @@ final class Pair implements AutoCloseable {
             Site.read(consumer, count, record -> {
                 int index = (int) (Data.number(record) - first);
                 readNanos[index] = System.nanoTime();
-                partition[index] = record.topic() + "-" + record.partition();
+                partition[index] = record.topic().hashCode() * plan.partitions() + record.partition();
             });
             sent = Futures.await(sending);
         }
@@ -166,13 +187,13 @@ final class Pair implements AutoCloseable {
     Optional<CatchUp> catchUp(int megabytes) {
         Mirror held = mirror;
         if (held == null) {
-            producers.burst(Plan.records(megabytes));
+            producers.burst(plan.records(megabytes));
             return Optional.empty();
         }
         long copied = producers.sent();
         held.hold();
         Threads.sleep(QUIET);
-        producers.burst(Plan.records(megabytes));
+        producers.burst(plan.records(megabytes));
         if (standby.records() != copied) {
             throw new Refusal(
                     contender + " copied records while it was held, so its catch-up cannot be timed; see its logs.");
@@ -200,10 +221,22 @@ final class Pair implements AutoCloseable {
         CompletableFuture<Map<TopicPartition, Digest>> reading = Threads.start(standby::digests);
         Map<TopicPartition, Digest> written = writer.digests();
         Map<TopicPartition, Digest> copied = Futures.await(reading);
-        if (written.values().stream().mapToLong(Digest::records).sum() != producers.sent() || !written.equals(copied)) {
+        if (written.values().stream().mapToLong(Digest::records).sum() != producers.sent() - discarded
+                || !written.equals(copied)) {
             throw new Refusal("The records of %s differ from those sent, so its figures do not count; see %s."
                     .formatted(contender, sandbox.dir()));
         }
+    }
+
+    /** Makes room, so that a long run needs no more than its largest step. */
+    void checkAndDiscard() {
+        if (mirrors()) {
+            checkCopy();
+            standby.discard(contender.isMirrorMaker());
+        }
+        writer.discard(true);
+        discarded = producers.sent();
+        Threads.sleep(DELETION);
     }
 
     List<Resumption> failOver() {

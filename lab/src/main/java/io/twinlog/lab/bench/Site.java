@@ -17,6 +17,7 @@ import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -29,11 +30,12 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class Site implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration SILENCE_LIMIT = Duration.ofSeconds(30);
-    private static final int READERS = 4;
+    private static final int READERS = 8;
 
     private final Map<String, Object> connection;
     private final List<TopicPartition> partitions;
     private final Admin admin;
+    private Map<TopicPartition, Long> starts = Map.of();
 
     /** How many records a partition holds, and a hash of their offsets, times, keys and values in order. */
     record Digest(long records, long hash) {}
@@ -113,7 +115,17 @@ final class Site implements AutoCloseable {
         }
     }
 
-    /** Reads every record. */
+    /** Deletes every record, on this cluster or through its mirror. */
+    void discard(boolean here) {
+        starts = ends();
+        if (here) {
+            Threads.await(admin.deleteRecords(starts.entrySet().stream()
+                            .collect(toMap(Map.Entry::getKey, end -> RecordsToDelete.beforeOffset(end.getValue()))))
+                    .all());
+        }
+    }
+
+    /** Reads every record that has not been discarded. */
     Map<TopicPartition, Digest> digests() {
         Map<TopicPartition, Long> ends = ends();
         Map<TopicPartition, Digest> digests = new ConcurrentHashMap<>();
@@ -122,12 +134,12 @@ final class Site implements AutoCloseable {
                         .collect(groupingBy(name -> partitions.indexOf(name) % READERS))
                         .values(),
                 share -> {
-                    try (KafkaConsumer<byte[], byte[]> consumer =
-                            consumer(share.stream().collect(toMap(name -> name, name -> 0L)))) {
+                    try (KafkaConsumer<byte[], byte[]> consumer = consumer(
+                            share.stream().collect(toMap(name -> name, name -> starts.getOrDefault(name, 0L))))) {
                         read(
                                 consumer,
                                 share.stream()
-                                        .mapToLong(name -> ends.getOrDefault(name, 0L))
+                                        .mapToLong(name -> ends.getOrDefault(name, 0L) - starts.getOrDefault(name, 0L))
                                         .sum(),
                                 record -> digests.merge(
                                         new TopicPartition(record.topic(), record.partition()),

@@ -6,6 +6,7 @@ import io.twinlog.client.Dialer;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -14,11 +15,14 @@ final class TwinlogMirror implements Mirror {
     private static final Duration LIMIT = Duration.ofMinutes(1);
 
     private final Sandbox sandbox;
-    private final Connections connections = new Connections(Dialer.of(Map::of));
+    private final Connections connections;
     private final ClusterClient standby;
 
     TwinlogMirror(Sandbox sandbox) {
         this.sandbox = sandbox;
+        Map<String, String> login = new HashMap<>();
+        Pair.connection(sandbox, sandbox.west().direct()).forEach((name, value) -> login.put(name, value.toString()));
+        this.connections = new Connections(Dialer.of(() -> login));
         this.standby =
                 new ClusterClient(connections, List.of(sandbox.west().direct().split(",")), null);
         sandbox.link();
