@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -101,6 +103,9 @@ final class BenchCommand extends Narrated {
             description = "For every node and MirrorMaker, such as a profiler's.")
     List<String> jvmOptions = new ArrayList<>();
 
+    @Option(names = "--agent-setting", paramLabel = "NAME=VALUE", description = "A line of Twinlog's node settings.")
+    Map<String, String> agentSettings = new TreeMap<>();
+
     @Option(names = "--dir", description = "An empty folder for the clusters. Default: a temporary one.")
     @Nullable
     Path dir;
@@ -127,7 +132,8 @@ final class BenchCommand extends Narrated {
                 rttMs,
                 secured,
                 libs,
-                jvmOptions);
+                jvmOptions,
+                agentSettings);
         Path folder = dir == null ? Files.createTempDirectory("twinlog-bench") : dir;
         Comparison comparison = new Bench(plan, folder, basePort, this::narrate).run();
         if (dir == null) {

@@ -37,6 +37,11 @@ public final class Bench {
             narrator.accept("Warming up");
             Threads.each(pairs.values(), Pair::warmUp);
             measure();
+            Pair twinlog = pairs.get(Contender.TWINLOG);
+            if (twinlog != null) {
+                narrator.accept("Lag beside a first copy");
+                twinlog.figures.lagBesideFirstCopy().add(twinlog.lagBesideFirstCopy());
+            }
             Threads.each(mirrored(), Pair::consume);
             Threads.each(mirrored(), Pair::checkCopy);
             narrator.accept("Killing the writers");

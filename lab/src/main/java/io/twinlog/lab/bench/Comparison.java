@@ -56,11 +56,8 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                 "Produce ms, p50/p99",
                 Figures::steady,
                 round -> "%.1f/%.1f".formatted(round.produceP50Ms(), round.produceP99Ms()));
-        table(
-                lines,
-                "Lag ms, p50/p99/worst partition's p99",
-                Figures::lag,
-                lag -> "%.0f/%.0f/%.0f".formatted(lag.p50Ms(), lag.p99Ms(), lag.worstPartitionP99Ms()));
+        table(lines, "Lag ms, p50/p99/worst partition's p99", Figures::lag, Comparison::text);
+        table(lines, "The same beside a first copy", Figures::lagBesideFirstCopy, Comparison::text);
         table(
                 lines,
                 "Catch-up MB/s (ms to the first record)",
@@ -87,6 +84,10 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                                 rounds.apply(figures).stream().map(cell).collect(joining("  "))));
             }
         });
+    }
+
+    private static String text(Figures.Lag lag) {
+        return "%.0f/%.0f/%.0f".formatted(lag.p50Ms(), lag.p99Ms(), lag.worstPartitionP99Ms());
     }
 
     private static String text(Cpu cpu) {

@@ -6,7 +6,12 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 
 /** What was measured of one contender, with one entry for each round. */
-public record Figures(List<Steady> steady, List<Lag> lag, List<CatchUp> catchUp, List<Resumption> groups) {
+public record Figures(
+        List<Steady> steady,
+        List<Lag> lag,
+        List<Lag> lagBesideFirstCopy,
+        List<CatchUp> catchUp,
+        List<Resumption> groups) {
     /** Produce latency runs from when a record was due until it was acknowledged. */
     public record Steady(Cpu cores, double produceP50Ms, double produceP99Ms) {}
 
@@ -20,7 +25,7 @@ public record Figures(List<Steady> steady, List<Lag> lag, List<CatchUp> catchUp,
     public record Resumption(int secondsBehind, long reread, long skipped) {}
 
     Figures() {
-        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 
     static <T> double median(List<T> rounds, ToDoubleFunction<T> figure) {

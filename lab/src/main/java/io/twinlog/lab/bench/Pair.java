@@ -102,6 +102,7 @@ final class Pair implements AutoCloseable {
             options.secured().setting("super.users", "User:CN=east;User:CN=west;User:" + User.OPERATOR.login());
         }
         plan.jvmOptions().forEach(options::jvmOption);
+        plan.agentSettings().forEach(options::agentSetting);
         if (basePort != 0) {
             options.basePort(basePort);
         }
@@ -181,6 +182,17 @@ final class Pair implements AutoCloseable {
                 percentileMs(measured(sent).mapToLong(lag), 50),
                 percentileMs(measured(sent).mapToLong(lag), 99),
                 worst);
+    }
+
+    Lag lagBesideFirstCopy() {
+        try (FirstCopy copy = new FirstCopy(sandbox, plan)) {
+            CompletableFuture<Lag> measuring = Threads.start(this::lag);
+            Threads.sleep(Duration.ofSeconds(LEAD_IN_S));
+            copy.begin();
+            Lag lag = Futures.await(measuring);
+            copy.checkAndDiscard();
+            return lag;
+        }
     }
 
     /** Timed from the order to go on until the standby's high watermarks are level. Empty without a mirror. */

@@ -4,6 +4,7 @@ import io.twinlog.core.Refusal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -30,7 +31,8 @@ public record Plan(
         int rttMs,
         boolean secured,
         Path mirrorMakerLibs,
-        List<String> jvmOptions) {
+        List<String> jvmOptions,
+        Map<String, String> agentSettings) {
 
     private static final int MAX_RECORDS = 200_000_000;
 

@@ -25,7 +25,7 @@ final class TwinlogMirror implements Mirror {
         this.connections = new Connections(Dialer.of(() -> login));
         this.standby =
                 new ClusterClient(connections, List.of(sandbox.west().direct().split(",")), null);
-        sandbox.link();
+        sandbox.link("--exclude-topics", FirstCopy.TOPIC);
     }
 
     @Override
