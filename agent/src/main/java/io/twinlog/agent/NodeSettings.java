@@ -1,8 +1,10 @@
 package io.twinlog.agent;
 
 import io.twinlog.client.SettingsFile;
+import io.twinlog.core.Refusal;
 import io.twinlog.witness.TlsSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's own settings file, which holds its secrets. It is read at each use, so they rotate without a restart. */
 public final class NodeSettings {
+    private static final String INTERVAL = "mirror.interval.ms";
+    private static final int DEFAULT_INTERVAL_MS = 20;
+    private static final int LONGEST_INTERVAL_MS = 250;
+
     private final @Nullable Path file;
+    private final Duration mirrorInterval;
 
     private NodeSettings(@Nullable Path file) {
         this.file = file;
+        String interval = under("").getOrDefault(INTERVAL, String.valueOf(DEFAULT_INTERVAL_MS));
+        if (!interval.matches("[1-9][0-9]{0,2}") || Integer.parseInt(interval) > LONGEST_INTERVAL_MS) {
+            throw new Refusal("The settings file %s has '%s' for %s; give a whole number from 1 to %d."
+                    .formatted(file, interval, INTERVAL, LONGEST_INTERVAL_MS));
+        }
+        mirrorInterval = Duration.ofMillis(Integer.parseInt(interval));
     }
 
     static NodeSettings of(@Nullable String file) {
@@ -28,13 +41,18 @@ public final class NodeSettings {
     private void checkNames() {
         List<String> known = Stream.concat(
                         AdminClientConfig.configNames().stream().map(name -> "peer." + name),
-                        TlsSettings.NAMES.stream().map(name -> "witness." + name))
+                        Stream.concat(TlsSettings.NAMES.stream().map(name -> "witness." + name), Stream.of(INTERVAL)))
                 .sorted()
                 .toList();
         if (file != null) {
             // A config provider's own settings have names that only it knows.
             SettingsFile.checked(file, known, key -> key.startsWith("peer.config.providers"));
         }
+    }
+
+    /** The time between a feed's requests, as it was when the node started. */
+    public Duration mirrorInterval() {
+        return mirrorInterval;
     }
 
     /** A Kafka client's settings for the other cluster. */

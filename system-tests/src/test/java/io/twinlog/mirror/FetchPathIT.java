@@ -1,15 +1,20 @@
 package io.twinlog.mirror;
 
 import static io.twinlog.mirror.Site.eventually;
+import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
@@ -20,6 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Which brokers and connections carry the records. */
 class FetchPathIT {
+    private static final int BROKERS = 3;
+    private static final int BACKLOG = 1_000;
+
     private static Sandbox sandbox;
     private static Site east;
     private static Site west;
@@ -60,5 +68,43 @@ class FetchPathIT {
             east.write(partition, List.of("a=1"));
             eventually().untilAsserted(() -> assertThat(west.read(partition)).containsExactly("a=1"));
         }
+    }
+
+    @Test
+    void aBacklogMovesToAConnectionOfItsOwnAndBackWithoutLosingAByte() {
+        TopicPartition backlog = east.create("backlog", Map.of(), 101, 102, 103);
+        TopicPartition level = east.create("level", Map.of(), 101, 102, 103);
+        east.write(level, List.of("first=1"));
+        eventually().until(() -> west.read(level).size() == 1 && connections() == BROKERS);
+        west.twinlog("link", "pause");
+        String value = "v".repeat(100_000);
+        try (var producer = east.producer(Map.of())) {
+            IntStream.range(0, BACKLOG).forEach(i -> producer.send(new ProducerRecord<>("backlog", "k" + i, value)));
+        }
+        sandbox.slow(Sandbox.EAST, Sandbox.WEST, 1_000_000);
+        west.twinlog("link", "resume");
+
+        eventually().until(() -> connections() > BROKERS);
+        east.write(level, numbered("k", 20));
+        awaitSameBytes(level);
+        assertThat(west.offset(backlog, OffsetSpec.latest())).isLessThan(BACKLOG);
+
+        sandbox.heal(Sandbox.WEST);
+        awaitSameBytes(backlog);
+        eventually().until(() -> connections() == BROKERS);
+        east.write(backlog, numbered("k", 20));
+        awaitSameBytes(backlog);
+    }
+
+    private static int connections() {
+        return west.twinlog("status").findValue("mirror_connections").asInt();
+    }
+
+    private static void awaitSameBytes(TopicPartition partition) {
+        byte[] written = east.replica(partition, 101).bytes();
+        assertThat(written).isNotEmpty();
+        eventually()
+                .until(() ->
+                        west.replicas(partition).stream().allMatch(replica -> Arrays.equals(replica.bytes(), written)));
     }
 }

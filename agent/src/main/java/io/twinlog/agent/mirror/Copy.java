@@ -3,12 +3,14 @@ package io.twinlog.agent.mirror;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.Detour;
 import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.PartitionLag;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ final class Copy {
     private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long LAST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long FAULT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final AtomicInteger SERIALS = new AtomicInteger();
 
     enum State {
         /** For its next alignment. */
@@ -29,6 +32,11 @@ final class Copy {
 
     final Leader leader;
     final @Nullable Shadow shadow;
+
+    /** Deals the copies out among feeds. */
+    final int serial = SERIALS.getAndIncrement();
+
+    final Detour detour = new Detour();
 
     private final LinkMirror owner;
     private volatile State state = State.WAITING;
@@ -117,6 +125,15 @@ final class Copy {
         heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
     }
 
+    /** The log is still a prefix of the same leader's, so the other feed goes on from its end without an alignment. */
+    synchronized void move(Tap from, Feed to) {
+        if (tap == from) {
+            Tap moved = from.through(to);
+            tap = moved;
+            to.add(moved);
+        }
+    }
+
     /** The source's batches do not fit this log, although the epochs agree. So the whole last epoch is in doubt. */
     void contradicted() {
         List<Lineage.Era> eras = Logs.lineage(leader.log()).eras();
@@ -173,6 +190,11 @@ final class Copy {
         return log.isDefined() && log.get().logEndOffset() < sourceEnd;
     }
 
+    long lagNanos(long nowNanos) {
+        var log = leader.partition().log();
+        return log.isDefined() ? lagClock.lagNanos(log.get().logEndOffset(), nowNanos) : 0;
+    }
+
     /** The log start can follow the source's only as fast as the local followers copy. */
     void followStart() {
         if (state == State.FETCHING && sourceStart > leader.log().logStartOffset()) {
@@ -186,7 +208,7 @@ final class Copy {
         if (current == null || !current.feed().isAnswering() || !leader.leads()) {
             return new PartitionLag(name.topic(), name.partition(), null, null);
         }
-        long ms = TimeUnit.NANOSECONDS.toMillis(lagClock.lagNanos(leader.log().logEndOffset(), System.nanoTime()));
+        long ms = TimeUnit.NANOSECONDS.toMillis(lagNanos(System.nanoTime()));
         return new PartitionLag(
                 name.topic(),
                 name.partition(),

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.Agent;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -7,13 +8,15 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.mirror.AnswerSize;
+import io.twinlog.core.mirror.Width;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -25,50 +28,66 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One thread and one connection, which fetch everything that this broker copies from one broker of the writer. */
+/** One thread and one connection, which fetch from one broker of the writer. */
 final class Feed {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** The time between requests. Less would spend CPU on smaller answers, and more would add lag. */
-    private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
+    private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long PREPARED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAX_IN_FLIGHT = 8;
     private static final int IDLE_IN_FLIGHT = 2;
     private static final int IDLE_WAIT_MS = 250;
-    private static final int PARKED_WAIT_MS = 20;
+    private static final int SHORT_WAIT_MS = 20;
 
     private final LinkMirror owner;
+    private final Feeds.Lane lane;
     private final Endpoint endpoint;
+    private final Width width;
+    private final Thread thread = Threads.factory("feed").newThread(this::run);
+
+    /** The time between requests. Less spends CPU on smaller answers, and more adds lag. */
+    private final long paceNanos = Agent.settings().mirrorInterval().toNanos();
 
     /** Holds one tap of each copy at most. */
-    private final LinkedBlockingQueue<Tap> arrivals = new LinkedBlockingQueue<>();
+    private final Queue<Tap> arrivals = new ConcurrentLinkedQueue<>();
 
     private final FetchStream stream = new FetchStream();
     private final AnswerSize size = new AnswerSize();
 
-    /** When each request in flight was sent. */
-    private final Deque<Long> inFlight = new ArrayDeque<>();
+    private final Deque<Sent> inFlight = new ArrayDeque<>();
 
     private volatile boolean stopped;
     private volatile long heardNanos = System.nanoTime();
-    private long sentNanos = System.nanoTime() - PACE_NANOS;
+    private volatile long preparedUntilNanos = System.nanoTime();
+    private volatile boolean prompt;
+    private volatile boolean backlog;
+    private long sentNanos = System.nanoTime() - paceNanos;
     private long reviewedNanos = System.nanoTime();
     private long roundTripNanos;
     private int answerBytes;
     private int parked;
     private boolean idle;
-    private boolean backlog;
+    private boolean leftBehind;
 
-    Feed(LinkMirror owner, Endpoint endpoint) {
+    /** @param waitsLong whether the source may hold it, and so the requests behind it, for long */
+    private record Sent(long nanos, boolean waitsLong) {}
+
+    Feed(LinkMirror owner, Feeds.Lane lane, Endpoint endpoint, Width width) {
         this.owner = owner;
+        this.lane = lane;
         this.endpoint = endpoint;
+        this.width = width;
     }
 
     void start() {
-        Threads.factory("feed").newThread(this::run).start();
+        thread.start();
+    }
+
+    Feeds.Lane lane() {
+        return lane;
     }
 
     Endpoint endpoint() {
@@ -77,14 +96,40 @@ final class Feed {
 
     void add(Tap tap) {
         arrivals.add(tap);
+        LockSupport.unpark(thread);
         if (stopped) {
             tap.release(null);
         }
     }
 
+    /** Gets ready for taps that other feeds serve, and returns whether one would be fetched at once. */
+    boolean prepare(long nowNanos) {
+        preparedUntilNanos = nowNanos + PREPARED_NANOS;
+        LockSupport.unpark(thread);
+        return prompt;
+    }
+
+    private boolean expectsTaps() {
+        return preparedUntilNanos - System.nanoTime() > 0;
+    }
+
+    private boolean isWanted() {
+        return !stopped && (!stream.isEmpty() || !arrivals.isEmpty() || expectsTaps());
+    }
+
     void stop() {
         stopped = true;
         arrivals.forEach(tap -> tap.release(null));
+        LockSupport.unpark(thread);
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Whether the last answer had no room for all that the source has. */
+    boolean hasBacklog() {
+        return backlog;
     }
 
     boolean isAnswering() {
@@ -93,39 +138,54 @@ final class Feed {
 
     private void run() {
         while (!stopped) {
-            Copy.Trouble trouble = null;
-            try {
-                Tap first = arrivals.poll(1, TimeUnit.SECONDS);
-                if (first != null && first.isLive()) {
-                    stream.add(first);
-                    connectAndFetch();
-                }
-            } catch (NoAnswer | Refusal e) {
-                trouble = Copy.Trouble.source(Futures.message(e));
-            } catch (InterruptedException | RuntimeException e) {
-                LOG.warn("Fetching from {} failed", endpoint, e);
-                trouble = Copy.Trouble.source(Futures.message(e));
+            review();
+            if (isWanted()) {
+                serve();
+            } else {
+                LockSupport.park();
             }
-            for (Tap tap : stream.taps()) {
-                tap.release(trouble);
-            }
-            stream.disconnected();
+        }
+        stream.taps().forEach(tap -> tap.release(null));
+    }
+
+    private void serve() {
+        Copy.Trouble trouble = null;
+        try {
+            connectAndFetch();
+        } catch (NoAnswer | Refusal e) {
+            trouble = Copy.Trouble.source(Futures.message(e));
+        } catch (RuntimeException e) {
+            LOG.warn("Fetching from {} failed", endpoint, e);
+            trouble = Copy.Trouble.source(Futures.message(e));
+        }
+        prompt = false;
+        backlog = false;
+        for (Tap tap : stream.taps()) {
+            tap.release(trouble);
+        }
+        stream.disconnected();
+        // Taps come back after a pause of their own, but a wish to prepare would redial at once.
+        long retryNanos = System.nanoTime() + REDIAL_NANOS;
+        while (trouble != null && !stopped && arrivals.isEmpty() && retryNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(retryNanos - System.nanoTime());
         }
     }
 
     private void connectAndFetch() {
         try (KafkaConnection connection = KafkaConnection.open(endpoint, owner.dialer(), TIMEOUT)) {
+            long openedNanos = System.nanoTime();
             short version = connection
                     .build(FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, Map.of()), TIMEOUT)
                     .version();
-            roundTripNanos = Math.min(timeExchange(connection), timeExchange(connection));
-            int depth = (int) Math.min(MAX_IN_FLIGHT, 1 + (roundTripNanos + PACE_NANOS / 2) / PACE_NANOS);
+            roundTripNanos = Math.min(System.nanoTime() - openedNanos, timeExchange(connection));
+            int depth = (int) Math.min(MAX_IN_FLIGHT, 1 + (roundTripNanos + paceNanos / 2) / paceNanos);
             inFlight.clear();
             heardNanos = System.nanoTime();
-            while (!stopped && !(stream.isEmpty() && arrivals.isEmpty())) {
+            while (isWanted()) {
                 review();
+                prompt = expectsTaps() && inFlight.stream().noneMatch(Sent::waitsLong);
                 // All feeds keep one beat, so that their answers come together and followers fetch them at once.
-                long due = (Math.floorDiv(sentNanos, PACE_NANOS) + 1) * PACE_NANOS;
+                long due = (Math.floorDiv(sentNanos, paceNanos) + 1) * paceNanos;
                 long untilDue = backlog ? 0 : due - System.nanoTime();
                 boolean room = stream.canSend() && stream.inFlight() < (idle ? Math.min(depth, IDLE_IN_FLIGHT) : depth);
                 if (room && untilDue <= 0) {
@@ -133,7 +193,7 @@ final class Feed {
                 } else if (stream.inFlight() > 0) {
                     receive(connection, room ? untilDue : REVIEW_NANOS);
                 } else {
-                    LockSupport.parkNanos(room ? untilDue : PACE_NANOS);
+                    LockSupport.parkNanos(room ? untilDue : paceNanos);
                     heardNanos = System.nanoTime();
                 }
             }
@@ -165,12 +225,13 @@ final class Feed {
     }
 
     private void send(KafkaConnection connection, short version) {
+        boolean waitsLong = parked == 0 && !expectsTaps();
         FetchRequestData request = stream.request()
-                .setMaxBytes(size.next(owner.maxAnswerBytes()))
-                .setMaxWaitMs(parked > 0 ? PARKED_WAIT_MS : IDLE_WAIT_MS);
+                .setMaxBytes(size.next(owner.feeds().maxAnswerBytes(lane)))
+                .setMaxWaitMs(waitsLong ? IDLE_WAIT_MS : SHORT_WAIT_MS);
         connection.send(new FetchRequest(request, version), TIMEOUT);
         sentNanos = System.nanoTime();
-        inFlight.add(sentNanos);
+        inFlight.add(new Sent(sentNanos, waitsLong));
     }
 
     private void receive(KafkaConnection connection, long waitNanos) {
@@ -183,16 +244,20 @@ final class Feed {
             return;
         }
         heardNanos = System.nanoTime();
-        long delayNanos = heardNanos - inFlight.remove() - roundTripNanos;
+        long delayNanos = heardNanos - inFlight.remove().nanos() - roundTripNanos;
         answerBytes = 0;
         List<Leader> grown = new ArrayList<>();
-        backlog = false;
+        leftBehind = false;
         stream.answer(
                 ((FetchResponse) connection.receive(TIMEOUT)).data(), (tap, partition) -> take(tap, partition, grown));
         // Only now, so that a follower's one fetch carries all of it.
         grown.forEach(Leader::wakeReaders);
+        backlog = leftBehind;
         idle = grown.isEmpty();
         size.answered(answerBytes, delayNanos);
+        if (!lane.forBacklog() && !idle) {
+            width.answered(answerBytes, delayNanos);
+        }
         heardNanos = System.nanoTime();
         owner.clock().succeeded();
     }
@@ -204,7 +269,7 @@ final class Feed {
         int bytes = FetchResponse.recordsSize(partition);
         if (bytes > 0) {
             grown.add(tap.copy().leader);
-            backlog |= behind;
+            leftBehind |= behind;
             answerBytes += bytes;
             owner.fetched(bytes, wasBehind || behind);
         }

@@ -41,21 +41,13 @@ final class LinkMirror {
     private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The most that all feeds together hold in memory, apart from one oversized batch each. */
-    private static final int MEMORY_BYTES = 128 << 20;
-
-    private static final int MAX_ANSWER_BYTES = 8 << 20;
-
-    /** Leaves room for the partitions that keep up, whatever the throttle. */
-    private static final int MIN_ANSWER_BYTES = 1 << 20;
-
     private final Broker broker;
     private final Link first;
     private final Aligner aligner;
     private final Thread thread = Threads.factory("mirror").newThread(this::run);
     private final Map<PartitionId, Copy> copies = new ConcurrentHashMap<>();
-    private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
     private final Throttle throttle = new Throttle();
+    private final Feeds feeds = new Feeds(this, throttle);
     private final SyncClock clock = new SyncClock("mirror", System::nanoTime);
     private final LongAdder fetchedBytes = new LongAdder();
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
@@ -74,9 +66,9 @@ final class LinkMirror {
         thread.start();
     }
 
-    synchronized void stop() {
+    void stop() {
         stopped = true;
-        feeds.values().forEach(Feed::stop);
+        feeds.stop();
         wake();
     }
 
@@ -135,12 +127,16 @@ final class LinkMirror {
         List<Copy> claimed = new ArrayList<>();
         List<Store.Bump> bumps = new ArrayList<>();
         List<Tap> unheard = new ArrayList<>();
+        List<Tap> fetching = new ArrayList<>();
         for (Copy copy : copies.values()) {
             Tap tap = copy.tap();
             if (!copy.leader.leads()) {
                 continue;
             }
             copy.followStart();
+            if (tap != null) {
+                fetching.add(tap);
+            }
             if (copy.state() == Copy.State.TRUNCATED) {
                 bumps.add(new Store.Bump(copy.leader.id(), copy.leader.localEpoch()));
             } else if (tap != null && isHalted(link, copy.leader.name().topic())) {
@@ -151,6 +147,7 @@ final class LinkMirror {
                 claimed.add(copy);
             }
         }
+        feeds.steer(fetching, now);
         if (!claimed.isEmpty()) {
             aligner.align(link, claimed);
         }
@@ -220,18 +217,12 @@ final class LinkMirror {
         }
     }
 
-    synchronized Feed feed(Sources.Route route) {
-        Feed feed = feeds.get(route.leader());
-        if (stopped) {
-            throw new NoAnswer("mirroring has stopped");
-        }
-        if (feed == null || !feed.endpoint().equals(route.endpoint())) {
-            Optional.ofNullable(feed).ifPresent(Feed::stop);
-            feed = new Feed(this, route.endpoint());
-            feeds.put(route.leader(), feed);
-            feed.start();
-        }
-        return feed;
+    Feed feed(Sources.Route route) {
+        return feeds.first(route);
+    }
+
+    Feeds feeds() {
+        return feeds;
     }
 
     Dialer dialer() {
@@ -248,13 +239,6 @@ final class LinkMirror {
 
     SyncClock clock() {
         return clock;
-    }
-
-    /** Smaller under a throttle, which is overdrawn by the answers in flight. */
-    int maxAnswerBytes() {
-        long limit = throttle.limit();
-        long all = limit > 0 ? Math.min(limit / 8, MEMORY_BYTES) : MEMORY_BYTES;
-        return (int) Math.max(MIN_ANSWER_BYTES, Math.min(MAX_ANSWER_BYTES, all / Math.max(1, feeds.size())));
     }
 
     void fetched(int bytes, boolean backlog) {

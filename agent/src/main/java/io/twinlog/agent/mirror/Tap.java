@@ -27,6 +27,10 @@ final class Tap {
         this.source = source;
     }
 
+    Tap through(Feed other) {
+        return new Tap(copy, other, route, source);
+    }
+
     Copy copy() {
         return copy;
     }

@@ -1,0 +1,129 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.mirror.Throttle;
+import io.twinlog.core.mirror.Width;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the {@link Feed} that serves each copy. Copies that keep up share as few as carry their rate, since requests
+ * cost more than bytes. Those with a backlog have others, so that their large answers hold up nobody.
+ */
+final class Feeds {
+    private static final int BACKLOG_LANES = 8;
+    private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Each lane overdraws a throttle by its answers in flight, so a low one gets no lanes for its backlog. */
+    private static final long THROTTLED_LANE_BYTES_A_SECOND = 32 << 20;
+
+    /** The most that all feeds together ask for at a time, apart from one oversized batch each. */
+    private static final int MEMORY_BYTES = 128 << 20;
+
+    private static final int BACKLOG_ANSWER_BYTES = 8 << 20;
+    private static final int LEVEL_ANSWER_BYTES = 2 << 20;
+
+    /** Leaves room for the partitions that keep up, whatever the throttle. */
+    private static final int MIN_ANSWER_BYTES = 1 << 20;
+
+    private final LinkMirror owner;
+    private final Throttle throttle;
+    private final Map<Lane, Feed> feeds = new ConcurrentHashMap<>();
+    private final Map<Lane, Long> usedNanos = new HashMap<>();
+    private final Map<Integer, Width> widths = new HashMap<>();
+    private boolean stopped;
+
+    /** @param source the writer's broker */
+    record Lane(int source, boolean forBacklog, int number) {}
+
+    Feeds(LinkMirror owner, Throttle throttle) {
+        this.owner = owner;
+        this.throttle = throttle;
+    }
+
+    /** Where a copy starts. */
+    synchronized Feed first(Sources.Route route) {
+        Lane lane = new Lane(route.leader(), false, 0);
+        Feed known = feeds.get(lane);
+        if (stopped) {
+            throw new NoAnswer("mirroring has stopped");
+        }
+        if (known != null && !known.endpoint().equals(route.endpoint())) {
+            feeds.values().removeIf(feed -> feed.lane().source() == route.leader() && retire(feed));
+        }
+        return feed(lane, route, System.nanoTime());
+    }
+
+    /** Moves taps to the feeds that should serve them, each once its new feed can take it without a pause. */
+    synchronized void steer(List<Tap> taps, long nowNanos) {
+        if (stopped) {
+            return;
+        }
+        Map<Integer, Integer> counts = new HashMap<>();
+        taps.forEach(tap -> counts.merge(tap.route().leader(), 1, Integer::sum));
+        long limit = throttle.limit();
+        for (Tap tap : taps) {
+            Copy copy = tap.copy();
+            Feed from = tap.feed();
+            int source = tap.route().leader();
+            // A source gets its share of the lanes, so that their number does not grow with the sources.
+            double share = (double) counts.getOrDefault(source, 0) / taps.size();
+            int level = Math.min(width(source, nowNanos).lanes(nowNanos), (int) Math.ceil(share * Width.MOST));
+            int backlog = (int) Math.min(
+                    Math.max(level, Math.ceil(share * BACKLOG_LANES)),
+                    limit > 0 ? limit / THROTTLED_LANE_BYTES_A_SECOND : Width.MOST);
+            boolean lags = (from.lane().forBacklog() || from.hasBacklog()) && copy.lagNanos(nowNanos) > BACKLOG_NANOS;
+            boolean away = copy.detour.isAway(lags, nowNanos) && backlog > 0;
+            Lane lane = new Lane(source, away, Math.floorMod(copy.serial, away ? backlog : level));
+            usedNanos.put(from.lane(), nowNanos);
+            if (!lane.equals(from.lane()) && !from.isStopped()) {
+                Feed to = feed(lane, tap.route(), nowNanos);
+                if (to.prepare(nowNanos)) {
+                    copy.move(tap, to);
+                }
+            }
+        }
+        feeds.values()
+                .removeIf(feed ->
+                        nowNanos - usedNanos.getOrDefault(feed.lane(), nowNanos) > UNUSED_NANOS && retire(feed));
+    }
+
+    private Feed feed(Lane lane, Sources.Route route, long nowNanos) {
+        usedNanos.put(lane, nowNanos);
+        return feeds.computeIfAbsent(lane, absent -> {
+            Feed feed = new Feed(owner, lane, route.endpoint(), width(lane.source(), nowNanos));
+            feed.start();
+            return feed;
+        });
+    }
+
+    private Width width(int source, long nowNanos) {
+        return widths.computeIfAbsent(source, absent -> new Width(nowNanos));
+    }
+
+    private static boolean retire(Feed feed) {
+        feed.stop();
+        return true;
+    }
+
+    synchronized void stop() {
+        stopped = true;
+        feeds.values().forEach(Feed::stop);
+    }
+
+    int count() {
+        return feeds.size();
+    }
+
+    /** Smaller under a throttle, which is overdrawn by the answers in flight. */
+    int maxAnswerBytes(Lane lane) {
+        long limit = throttle.limit();
+        long all = limit > 0 ? Math.min(limit / 8, MEMORY_BYTES) : MEMORY_BYTES;
+        int most = lane.forBacklog() ? BACKLOG_ANSWER_BYTES : LEVEL_ANSWER_BYTES;
+        return (int) Math.max(MIN_ANSWER_BYTES, Math.min(most, all / Math.max(1, feeds.size())));
+    }
+}

@@ -1,0 +1,27 @@
+package io.twinlog.core.mirror;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * When a partition keeps away from those that are level: while it has a backlog, and for a while after. That while grows
+ * each time, so that one which is too hot for a shared connection does not disturb it again and again.
+ */
+public final class Detour {
+    private static final long FIRST_STAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LONGEST_STAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private long stayNanos;
+    private long laggedNanos;
+
+    public boolean isAway(boolean lags, long nowNanos) {
+        boolean away = stayNanos > 0 && nowNanos - laggedNanos < stayNanos;
+        if (lags && !away) {
+            boolean relapse = stayNanos > 0 && nowNanos - laggedNanos < stayNanos + LONGEST_STAY_NANOS;
+            stayNanos = relapse ? Math.min(2 * stayNanos, LONGEST_STAY_NANOS) : FIRST_STAY_NANOS;
+        }
+        if (lags) {
+            laggedNanos = nowNanos;
+        }
+        return away || lags;
+    }
+}
