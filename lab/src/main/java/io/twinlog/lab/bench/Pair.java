@@ -95,9 +95,9 @@ final class Pair implements AutoCloseable {
                 .setting("num.network.threads", "3")
                 .setting("num.io.threads", "8")
                 // So that discarded records free their space at once.
-                .setting("log.initial.task.delay.ms", "0")
+                .setting("log.initial.task.delay.ms", "1000")
                 .setting("log.retention.check.interval.ms", "1000")
-                .setting("log.segment.delete.delay.ms", "0");
+                .setting("log.segment.delete.delay.ms", "500");
         if (plan.secured()) {
             options.secured().setting("super.users", "User:CN=east;User:CN=west;User:" + User.OPERATOR.login());
         }
