@@ -133,6 +133,10 @@ enum Hook {
             "maybeUpdateResponseData",
             2,
             "mirror.MirrorAdvice$StreamSession"),
+    /** Notes which partition wakes the fetches that wait. */
+    WAKE("kafka.cluster.Partition", "tryCompleteDelayedRequests", 0, "mirror.Wakes$Wake"),
+    /** Spares such a fetch the look at all of its partitions, if that one has nothing for it. */
+    WOKEN_FETCH("kafka.server.DelayedFetch", "tryComplete", 0, "mirror.Wakes$Look"),
     /** Lets the kernel size the send buffer towards the other cluster. */
     ACCEPT("kafka.network.Acceptor", "configureAcceptedSocketChannel", 1, "mirror.MirrorAdvice$Accept"),
 
