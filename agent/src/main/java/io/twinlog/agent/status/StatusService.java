@@ -39,6 +39,7 @@ public final class StatusService implements Component {
 
     public StatusService(Broker broker) {
         this.broker = broker;
+        broker.health().register((link, report) -> OldClients.report(broker, link, report));
         broker.calls()
                 .serveOnDriverAsync(
                         Operator.Status.class,

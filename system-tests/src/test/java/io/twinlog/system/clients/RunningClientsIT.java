@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.junit.jupiter.api.Test;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -71,6 +72,14 @@ class RunningClientsIT {
                 logs.put(topic, Stored.readAll(sandbox.west().direct(), topic));
             }
         }
+    }
+
+    @Test
+    void checkNamesTheOneLibraryThatIsTooOld() {
+        assertThat(sandbox.run(EAST, "check").json().path("problems"))
+                .filteredOn(problem -> problem.path("code").asText().equals("old-clients"))
+                .isNotEmpty()
+                .allMatch(problem -> problem.path("text").asText().contains("apache-kafka-java 3.9.1"));
     }
 
     @AfterAll
