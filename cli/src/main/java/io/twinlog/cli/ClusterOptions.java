@@ -1,6 +1,7 @@
 package io.twinlog.cli;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,6 +30,11 @@ public final class ClusterOptions {
     }
 
     Remote connect() {
-        return new Remote(bootstrap.list(), commandConfig);
+        return connect(bootstrap.list());
+    }
+
+    /** To other addresses, with the same client settings. */
+    public Remote connect(List<String> addresses) {
+        return new Remote(addresses, commandConfig);
     }
 }

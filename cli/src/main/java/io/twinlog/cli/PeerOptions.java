@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags of commands that also read the other cluster. */
-final class PeerOptions {
+public final class PeerOptions {
     @Option(
             names = "--peer-bootstrap-server",
             paramLabel = "HOST:PORT,...",
@@ -21,7 +21,7 @@ final class PeerOptions {
     @Nullable
     Path commandConfig;
 
-    Remote connect(LinkSpec link, ClusterOptions local) {
+    public Remote connect(LinkSpec link, ClusterOptions local) {
         return new Remote(
                 bootstrap == null ? link.peerBootstrap() : bootstrap.list(),
                 commandConfig == null ? local.commandConfig : commandConfig);

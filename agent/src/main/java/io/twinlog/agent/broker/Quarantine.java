@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
@@ -12,6 +13,9 @@ public interface Quarantine {
      * must not be dropped. Saving the same range again keeps one copy. Many threads may save at once.
      */
     Suffix save(Link link, UnifiedLog log, long start, long end);
+
+    /** Blocks until it is stored, in place of what this coordinator noted for the same generation. */
+    void noteReads(int coordinator, Quarantined.Reads reads);
 
     /** Blocks. What was saved while the link was in a generation. */
     List<Suffix> saved(String link, int generation);

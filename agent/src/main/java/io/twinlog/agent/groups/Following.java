@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class Following {
     private final Coordinator coordinator;
     private final ShadowReader reader;
     private final int generation;
+    private final Consumer<Link> beforeFirstCopy;
     private boolean dismissed;
     private @Nullable Basis replacedOn;
     private volatile @Nullable LinkSpec replacedFor;
@@ -40,7 +42,8 @@ final class Following {
     /** @param skipped the groups that are live or were written here, and so must be looked at again */
     private record Outcome(Set<String> skipped, Set<String> live) {}
 
-    Following(Coordinator coordinator, ShadowReader reader, int generation) {
+    Following(Coordinator coordinator, ShadowReader reader, int generation, Consumer<Link> beforeFirstCopy) {
+        this.beforeFirstCopy = beforeFirstCopy;
         this.coordinator = coordinator;
         this.reader = reader;
         this.generation = generation;
@@ -51,6 +54,7 @@ final class Following {
         if (reader.describes(generation)) {
             // Not before the new writer's mark: until it is promoted, it would mirror the dismissal.
             if (!dismissed) {
+                beforeFirstCopy.accept(link);
                 dismissed = coordinator.run(this::dismiss);
             }
             copy(link);

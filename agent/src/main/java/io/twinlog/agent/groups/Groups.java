@@ -47,6 +47,7 @@ public final class Groups implements Component {
         this.broker = broker;
         Objects.requireNonNull(CoordinatorInternals.runtime(broker));
         gate = new GroupGate(broker);
+        LostReads.serve(broker);
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
         broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
         broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));

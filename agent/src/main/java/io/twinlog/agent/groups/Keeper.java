@@ -163,7 +163,11 @@ final class Keeper {
     private Following following(Link link, int generation) {
         Following now = following;
         if (now == null || now.generation() != generation) {
-            now = new Following(coordinator, new ShadowReader(broker, link.spec(), index), generation);
+            now = new Following(
+                    coordinator,
+                    new ShadowReader(broker, link.spec(), index),
+                    generation,
+                    rejoining -> LostReads.note(broker, rejoining, coordinator, index));
             following = now;
         }
         return now;

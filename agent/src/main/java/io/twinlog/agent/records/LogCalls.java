@@ -38,7 +38,8 @@ final class LogCalls {
     private final Broker broker;
 
     /** @param lastEpoch the epoch of the batch before the offset; -1 if unknown */
-    record ReadLog(String topic, int partition, long offset, int lastEpoch, long waitMs) implements Call<LogBytes> {}
+    record ReadLog(String topic, int partition, long offset, int lastEpoch, long waitMs, boolean oneBatch)
+            implements Call<LogBytes> {}
 
     /** @param lost whether the offset is no longer a place in this log */
     record LogBytes(byte[] batches, long logStart, long highWatermark, boolean lost) {}
@@ -84,7 +85,7 @@ final class LogCalls {
                 partition.topicId(),
                 Math.max(call.offset(), logStart),
                 -1,
-                CHUNK_BYTES,
+                call.oneBatch() ? 1 : CHUNK_BYTES,
                 Optional.empty(),
                 call.lastEpoch() < 0 ? Optional.empty() : Optional.of(call.lastEpoch()));
         CompletableFuture<FetchPartitionData> fetched = new CompletableFuture<>();

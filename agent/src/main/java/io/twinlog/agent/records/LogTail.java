@@ -39,7 +39,7 @@ public final class LogTail {
         LogCalls.LogBytes read = broker.network()
                 .await(
                         LogCalls.leaderOf(broker, topic, partition),
-                        new LogCalls.ReadLog(topic, partition, offset, lastEpoch, wait.toMillis()),
+                        new LogCalls.ReadLog(topic, partition, offset, lastEpoch, wait.toMillis(), false),
                         wait.plusSeconds(5));
         if (read.lost()) {
             offset = 0;

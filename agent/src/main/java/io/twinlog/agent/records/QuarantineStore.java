@@ -43,6 +43,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 /** Keeps dropped batches as pieces in a replicated topic. A range exists once its index entry does, which is written last. */
 final class QuarantineStore implements Quarantine {
     private static final String INDEX = "quarantine/";
+    private static final String READS = "reads/";
     private static final int PIECE_BYTES = 1 << 20;
     private static final int TOMBSTONES_PER_BATCH = 1000;
 
@@ -61,6 +62,10 @@ final class QuarantineStore implements Quarantine {
                 (call, caller) -> new Listing(
                         all(saved -> call.link() == null || saved.link().equals(call.link()))));
         calls.serve(Quarantined.ReadQuarantine.class, Access.READ, this::read);
+        calls.serve(
+                Quarantined.ListReads.class,
+                Access.READ,
+                (call, caller) -> new Quarantined.AllReads(index.values(READS, Quarantined.Reads.class)));
         calls.serve(Quarantined.PurgeQuarantine.class, Access.OPERATE, (call, caller) -> purge(call.ids()));
         calls.serve(Quarantined.NoteReplay.class, Access.OPERATE, (call, caller) -> {
             index.put(INDEX + call.range().id(), call.range());
@@ -144,6 +149,11 @@ final class QuarantineStore implements Quarantine {
                 .toList();
     }
 
+    @Override
+    public void noteReads(int coordinator, Quarantined.Reads reads) {
+        index.put(READS + reads.link() + "/" + reads.generation() + "/" + coordinator, reads);
+    }
+
     private List<Saved> all(Predicate<Saved> wanted) {
         return index.values(INDEX, Saved.class).stream().filter(wanted).toList();
     }
@@ -168,7 +178,7 @@ final class QuarantineStore implements Quarantine {
         LogCalls.LogBytes read = OwnTopic.retrying(() -> broker.network()
                 .await(
                         LogCalls.leaderOf(broker, pieces.name(), partition),
-                        new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0),
+                        new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0, true),
                         LogCalls.TIMEOUT));
         Iterator<Record> records = MemoryRecords.readableRecords(ByteBuffer.wrap(read.batches()))
                 .records()

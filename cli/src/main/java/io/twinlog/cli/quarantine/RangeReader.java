@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one saved range, a piece at a time. */
 final class RangeReader {
+    private static final int KEPT_BYTES = 4 << 20;
+
     private final Saved saved;
     private final LongFunction<byte[]> pieces;
     private @Nullable Map<Long, NavigableMap<Long, String>> markers;
@@ -31,11 +35,25 @@ final class RangeReader {
         this.pieces = pieces;
     }
 
+    /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
     static RangeReader of(Remote cluster, Saved saved) {
-        return new RangeReader(
-                saved,
-                piece -> cluster.ask(new Quarantined.ReadQuarantine(saved.storePartition(), piece))
-                        .batches());
+        LongFunction<byte[]> fetch = piece -> cluster.ask(new Quarantined.ReadQuarantine(saved.storePartition(), piece))
+                .batches();
+        if (saved.bytes() > KEPT_BYTES) {
+            return new RangeReader(saved, fetch);
+        }
+        Map<Long, byte[]> kept = new HashMap<>();
+        saved.pieces().forEach(piece -> kept.put(piece, fetch.apply(piece)));
+        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)));
+    }
+
+    static void each(Remote cluster, List<Saved> ranges, Output output, Consumer<RangeReader> action) {
+        Progress progress = new Progress(output, ranges.size());
+        Ahead.each(ranges, saved -> of(cluster, saved), action.andThen(done -> progress.add(1)));
+    }
+
+    Saved saved() {
+        return saved;
     }
 
     void forEach(Consumer<LostRecord> action) {

@@ -1,258 +1,175 @@
 package io.twinlog.cli.quarantine;
 
 import io.twinlog.cli.Remote;
-import io.twinlog.core.Futures;
-import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Quarantined;
-import io.twinlog.core.call.Quarantined.Replay;
 import io.twinlog.core.call.Quarantined.Saved;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes quarantined records to the writer, each at most once. A range goes in one transaction, under one
+ * Writes quarantined records to the writer, each at most once. A batch of ranges goes in one transaction, under one
  * transactional ID, so a second replay fences the first.
  */
 final class Replayer implements AutoCloseable {
-    static final String HEADER = "twinlog.replay";
     private static final String TRANSACTIONAL_ID = "twinlog-replay";
-
-    /** How long after the cut a producer may still have been retrying: five times Kafka's default delivery timeout. */
-    private static final long RETRY_WINDOW_MS = TimeUnit.MINUTES.toMillis(10);
-
-    private static final Duration READ_LIMIT = Duration.ofSeconds(90);
+    private static final int RANGES_A_BATCH = 500;
+    private static final long RECORDS_A_BATCH = 200_000;
+    private static final long BYTES_A_BATCH = 128 << 20;
 
     private final Remote holder;
-    private final Admin admin;
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final WriterLogs logs;
     private final @Nullable KafkaProducer<byte[], byte[]> producer;
 
-    /** @param resent records that their producer sent again by itself, which the writer has */
-    record Outcome(String id, long replayed, long replayedBefore, long resent, long notChosen) {}
+    /** Ranges from which something was replayed, on either cluster. */
+    private final Map<TopicPartition, List<Held>> earlier = new HashMap<>();
 
-    private record Original(long offset, long timestamp) {}
-
-    private enum Verdict {
-        REPLAY,
-        REPLAYED_BEFORE,
-        RESENT,
-        NOT_CHOSEN
-    }
-
-    /** What a retry has in common with the original. */
-    private record Content(
-            @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
-        static Content of(byte @Nullable [] key, byte @Nullable [] value) {
-            return new Content(digest(key), digest(value));
-        }
-
-        private static @Nullable ByteBuffer digest(byte @Nullable [] bytes) {
-            try {
-                return bytes == null
-                        ? null
-                        : ByteBuffer.wrap(java.security.MessageDigest.getInstance("SHA-256")
-                                .digest(bytes));
-            } catch (java.security.NoSuchAlgorithmException e) {
-                throw new IllegalStateException(e);
-            }
-        }
-    }
+    private record Held(Remote cluster, Saved saved) {}
 
     Replayer(Remote holder, List<String> writer, boolean dryRun) {
         this.holder = holder;
         Map<String, Object> settings = holder.clientSettings();
         settings.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, String.join(",", writer));
-        admin = Admin.create(settings);
-        Map<String, Object> reading = new HashMap<>(settings);
-        reading.putAll(Map.of(
-                ConsumerConfig.ISOLATION_LEVEL_CONFIG,
-                "read_committed",
-                ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
-                "earliest",
-                ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG,
-                false));
-        consumer = new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        settings.putAll(Map.of(
-                ProducerConfig.TRANSACTIONAL_ID_CONFIG,
-                TRANSACTIONAL_ID,
-                ProducerConfig.TRANSACTION_TIMEOUT_CONFIG,
-                600_000,
-                ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
-                32 << 20));
+        logs = new WriterLogs(settings);
+        settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, TRANSACTIONAL_ID);
+        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, 600_000);
+        settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 32 << 20);
         producer = dryRun ? null : new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         if (producer != null) {
             producer.initTransactions();
         }
     }
 
-    Outcome replay(Saved saved, Predicate<LostRecord> chosen) {
-        TopicPartition target =
-                new TopicPartition(saved.range().topic(), saved.range().partition());
-        if (consumer.partitionsFor(target.topic()).size() <= target.partition()) {
-            throw new Refusal("The writer has no partition " + target + "; create it, or use 'quarantine export'.");
+    WriterLogs writer() {
+        return logs;
+    }
+
+    /** Both clusters may hold a record: the new writer cuts off copies that are also in the old writer's suffix. */
+    void learnFrom(Remote cluster) {
+        cluster.ask(new Quarantined.ListQuarantine(null)).ranges().forEach(saved -> remember(cluster, saved));
+    }
+
+    private void remember(Remote cluster, Saved saved) {
+        if (saved.replay() != null) {
+            earlier.computeIfAbsent(RangeReplay.target(saved), same -> new ArrayList<>())
+                    .add(new Held(cluster, saved));
         }
-        consumer.assign(List.of(target));
-        long end = logEnd(target);
-        NavigableSet<Long> done = replayedBefore(saved, target, end);
-        Set<Long> resent = resent(saved, target, end);
-        long[] counts = new long[Verdict.values().length];
-        if (producer != null) {
-            holder.order(new Quarantined.NoteReplay(saved.with(new Replay(runs(done), end))));
-            producer.beginTransaction();
+    }
+
+    List<RangeReplay.Outcome> replay(List<Saved> ranges, Predicate<LostRecord> chosen, Progress progress) {
+        List<RangeReplay.Outcome> outcomes = new ArrayList<>();
+        for (List<Saved> batch : batches(ranges)) {
+            outcomes.addAll(replayBatch(batch, chosen));
+            progress.add(batch.size());
         }
-        RangeReader.of(holder, saved).forEach(record -> {
-            Verdict verdict = !chosen.test(record)
-                    ? Verdict.NOT_CHOSEN
-                    : resent.contains(record.offset())
-                            ? Verdict.RESENT
-                            : done.add(record.offset()) ? Verdict.REPLAY : Verdict.REPLAYED_BEFORE;
-            counts[verdict.ordinal()]++;
-            if (verdict == Verdict.REPLAY && producer != null) {
-                producer.send(marked(saved, record));
+        return outcomes;
+    }
+
+    /** A partition is in a batch once, so that the later of two ranges learns what the earlier wrote. */
+    private static List<List<Saved>> batches(List<Saved> ranges) {
+        List<List<Saved>> batches = new ArrayList<>();
+        Map<TopicPartition, Saved> batch = new LinkedHashMap<>();
+        long records = 0;
+        long bytes = 0;
+        for (Saved saved : ranges) {
+            if (batch.size() == RANGES_A_BATCH
+                    || records > RECORDS_A_BATCH
+                    || bytes > BYTES_A_BATCH
+                    || batch.containsKey(RangeReplay.target(saved))) {
+                batches.add(List.copyOf(batch.values()));
+                batch.clear();
+                records = 0;
+                bytes = 0;
+            }
+            batch.put(RangeReplay.target(saved), saved);
+            records += saved.records();
+            bytes += saved.bytes();
+        }
+        if (!batch.isEmpty()) {
+            batches.add(List.copyOf(batch.values()));
+        }
+        return batches;
+    }
+
+    private List<RangeReplay.Outcome> replayBatch(List<Saved> batch, Predicate<LostRecord> chosen) {
+        Map<TopicPartition, Long> starts = batch.stream()
+                .collect(Collectors.toMap(
+                        RangeReplay::target, saved -> saved.range().suffixStart()));
+        Map<TopicPartition, Long> ends = logs.ends(starts.keySet());
+        var own = open(batch.stream().map(saved -> new Held(holder, saved)), ends);
+        var twins = open(batch.stream().flatMap(this::twinsOf), ends);
+        twins.forEach((partition, some) -> some.forEach(only(own, partition)::adopt));
+        logs.scan(starts, ends, (partition, record) -> only(own, partition).noteIfResent(record));
+
+        List<RangeReplay> replays = own.values().stream().flatMap(List::stream).toList();
+        if (producer == null) {
+            var counted = replays.stream()
+                    .map(replay -> replay.write(chosen, record -> {}))
+                    .toList();
+            replays.forEach(replay -> remember(holder, replay.noted(null)));
+            return counted;
+        }
+        note(replays, replay -> replay.noted(ends.get(RangeReplay.target(replay.saved))));
+        producer.beginTransaction();
+        var outcomes = replays.stream()
+                .map(replay -> replay.write(chosen, producer::send))
+                .toList();
+        producer.commitTransaction();
+        note(replays, replay -> replay.noted(null));
+        replays.forEach(replay -> remember(holder, replay.noted(null)));
+        return outcomes;
+    }
+
+    private static RangeReplay only(Map<TopicPartition, List<RangeReplay>> replays, TopicPartition partition) {
+        return replays.getOrDefault(partition, List.of()).get(0);
+    }
+
+    private Stream<Held> twinsOf(Saved saved) {
+        return earlier.getOrDefault(RangeReplay.target(saved), List.of()).stream()
+                .filter(twin -> !(twin.cluster() == holder && twin.saved().id().equals(saved.id())))
+                .filter(twin -> twin.saved().range().suffixStart()
+                                < saved.range().suffixEnd()
+                        && saved.range().suffixStart() < twin.saved().range().suffixEnd());
+    }
+
+    /** Reads ranges, and finds out from the writer what their interrupted replays wrote. */
+    private Map<TopicPartition, List<RangeReplay>> open(Stream<Held> ranges, Map<TopicPartition, Long> ends) {
+        Map<TopicPartition, List<RangeReplay>> replays = new LinkedHashMap<>();
+        Map<TopicPartition, Long> unfinished = new HashMap<>();
+        Ahead.each(ranges.toList(), held -> new RangeReplay(RangeReader.of(held.cluster(), held.saved())), replay -> {
+            TopicPartition target = RangeReplay.target(replay.saved);
+            replays.computeIfAbsent(target, same -> new ArrayList<>()).add(replay);
+            Long from = replay.unfinishedFrom();
+            if (from != null) {
+                unfinished.merge(target, from, Math::min);
             }
         });
-        if (producer != null) {
-            producer.commitTransaction();
-            holder.order(new Quarantined.NoteReplay(saved.with(new Replay(runs(done), null))));
-        }
-        return new Outcome(saved.id(), counts[0], counts[1], counts[2], counts[3]);
-    }
-
-    private static ProducerRecord<byte[], byte[]> marked(Saved saved, LostRecord record) {
-        ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(
-                record.topic(),
-                record.partition(),
-                record.timestamp() < 0 ? null : record.timestamp(),
-                record.key(),
-                record.value());
-        record.headers().forEach(header -> copy.headers().add(header.key(), header.value()));
-        copy.headers().add(HEADER, (saved.id() + "#" + record.offset()).getBytes(StandardCharsets.UTF_8));
-        return copy;
-    }
-
-    /** An attempt that never reported its end may have committed; the writer's log knows. */
-    private NavigableSet<Long> replayedBefore(Saved saved, TopicPartition target, long end) {
-        NavigableSet<Long> done = new TreeSet<>();
-        Replay before = Objects.requireNonNullElse(saved.replay(), new Replay(List.of(), null));
-        for (int i = 0; i < before.done().size(); i += 2) {
-            java.util.stream.LongStream.range(
-                            before.done().get(i), before.done().get(i + 1))
-                    .forEach(done::add);
-        }
-        Long from = before.unfinishedFrom();
-        if (from != null) {
-            scan(target, from, end, record -> {
-                Header mark = record.headers().lastHeader(HEADER);
-                String text = mark == null ? "" : new String(mark.value(), StandardCharsets.UTF_8);
-                if (text.startsWith(saved.id() + "#")) {
-                    done.add(Long.parseLong(text.substring(saved.id().length() + 1)));
-                }
-                return true;
-            });
-        }
-        return done;
-    }
-
-    /** The high watermark: the last stable offset may still lie below an earlier attempt's records. */
-    private long logEnd(TopicPartition target) {
-        return Futures.await(admin.listOffsets(Map.of(target, OffsetSpec.latest()))
-                        .partitionResult(target)
-                        .toCompletionStage()
-                        .toCompletableFuture())
-                .offset();
-    }
-
-    /** A record that was in flight at the cut was retried on the new writer, so it was never lost. */
-    private Set<Long> resent(Saved saved, TopicPartition target, long end) {
-        Map<Content, Deque<Original>> lost = new HashMap<>();
-        RangeReader.of(holder, saved)
-                .forEach(record -> lost.computeIfAbsent(
-                                Content.of(record.key(), record.value()), same -> new ArrayDeque<>())
-                        .add(new Original(record.offset(), record.timestamp())));
-        Set<Long> resent = new HashSet<>();
-        scan(target, saved.range().suffixStart(), end, record -> {
-            Deque<Original> same = record.headers().lastHeader(HEADER) == null
-                    ? lost.get(Content.of(record.key(), record.value()))
-                    : null;
-            if (same != null) {
-                same.stream()
-                        .filter(one -> record.timestampType() == TimestampType.LOG_APPEND_TIME
-                                || one.timestamp() == record.timestamp())
-                        .findFirst()
-                        .ifPresent(one -> {
-                            same.remove(one);
-                            resent.add(one.offset());
-                        });
-            }
-            return record.timestamp() < saved.timeMs() + RETRY_WINDOW_MS;
+        logs.scan(unfinished, ends, (partition, record) -> {
+            replays.getOrDefault(partition, List.of()).forEach(replay -> replay.noteIfReplayed(record));
+            return true;
         });
-        return resent;
+        return replays;
     }
 
-    private void scan(TopicPartition target, long from, long end, Predicate<ConsumerRecord<byte[], byte[]>> goOn) {
-        consumer.seek(target, Math.min(from, end));
-        long progressAt = System.nanoTime();
-        for (long position = consumer.position(target); position < end; ) {
-            for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(200))) {
-                if (!goOn.test(record)) {
-                    return;
-                }
-            }
-            progressAt = consumer.position(target) > position ? System.nanoTime() : progressAt;
-            position = consumer.position(target);
-            if (System.nanoTime() - progressAt > READ_LIMIT.toNanos()) {
-                throw new NoAnswer("Cannot read " + target
-                        + " on the writer; repeat the command once its open transactions have ended.");
-            }
-        }
-    }
-
-    private static List<Long> runs(NavigableSet<Long> offsets) {
-        List<Long> runs = new ArrayList<>();
-        for (long offset : offsets) {
-            if (!runs.isEmpty() && runs.get(runs.size() - 1) == offset) {
-                runs.set(runs.size() - 1, offset + 1);
-            } else {
-                Collections.addAll(runs, offset, offset + 1);
-            }
-        }
-        return runs;
+    private void note(List<RangeReplay> replays, Function<RangeReplay, Saved> state) {
+        Ahead.each(replays, replay -> holder.order(new Quarantined.NoteReplay(state.apply(replay))), done -> {});
     }
 
     @Override
     public void close() {
-        admin.close();
-        consumer.close();
+        logs.close();
         if (producer != null) {
             producer.close(Duration.ofSeconds(5));
         }

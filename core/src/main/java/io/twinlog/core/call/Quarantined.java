@@ -2,6 +2,7 @@ package io.twinlog.core.call;
 
 import io.twinlog.core.report.Suffix;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,17 @@ public interface Quarantined {
 
     /** Whole batches, as they were in the log. */
     record Piece(String savedId, String topic, byte[] batches) {}
+
+    /**
+     * What the groups of one coordinator had committed beyond the cuts, as an old writer noted it at its rejoin.
+     *
+     * @param byGroup from each cut up to the group's offset
+     */
+    record Reads(String link, int generation, Map<String, List<Suffix>> byGroup) {}
+
+    record ListReads() implements Call<AllReads> {}
+
+    record AllReads(List<Reads> reads) {}
 
     record NoteReplay(Saved range) implements Call<Done> {}
 

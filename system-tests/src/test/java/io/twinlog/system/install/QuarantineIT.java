@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -51,6 +54,10 @@ class QuarantineIT {
                                     "declined aborted",
                                     "unfinished open"));
 
+            assertThat(sandbox.twinlog("east", "quarantine", "list", "--by", "group")
+                            .path("records"))
+                    .hasToString("{\"ahead\":2}");
+
             String[] replay = {"quarantine", "replay", "--writer", west, "--topic", TOPIC};
             JsonNode first = sandbox.twinlog("east", replay).path("ranges").get(0);
             assertThat(List.of(
@@ -83,6 +90,7 @@ class QuarantineIT {
         traffic.create(east, TOPIC);
         try (var plain = traffic.producer(east, Map.of())) {
             plain.send(record("kept")).get();
+            commit(sandbox, "level", 1);
             await().atMost(LIMIT)
                     .ignoreExceptions()
                     .until(() -> traffic.values(sandbox.west().direct(), TOPIC).size() == 1);
@@ -90,6 +98,7 @@ class QuarantineIT {
             sandbox.cut("west", "east");
             plain.send(record("lost")).get();
             plain.send(record("resent")).get();
+            commit(sandbox, "ahead", 3);
         }
         var transactional = traffic.producer(east, Map.of("transactional.id", "till"));
         transactional.initTransactions();
@@ -105,6 +114,14 @@ class QuarantineIT {
         transactional.close(Duration.ZERO);
         sandbox.twinlog("west", "failover");
         sandbox.heal("east");
+    }
+
+    private static void commit(Sandbox sandbox, String group, long offset) throws Exception {
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            admin.alterConsumerGroupOffsets(group, Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(offset)))
+                    .all()
+                    .get();
+        }
     }
 
     private static ProducerRecord<String, String> record(String value) {

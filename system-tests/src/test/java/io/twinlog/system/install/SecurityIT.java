@@ -72,7 +72,14 @@ class SecurityIT {
     private static final String MISQUOTED = "a-misquoted-secret";
     private static final String PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
     private static final List<String> LOOKING = List.of(
-            "ListLinks", "DescribeLink", "Status", "FollowFlip", "ReadHistory", "ListQuarantine", "ReadQuarantine");
+            "ListLinks",
+            "DescribeLink",
+            "Status",
+            "FollowFlip",
+            "ReadHistory",
+            "ListQuarantine",
+            "ReadQuarantine",
+            "ListReads");
     private static final List<String> OPERATING = List.of(
             "CreateLink",
             "AlterLink",
