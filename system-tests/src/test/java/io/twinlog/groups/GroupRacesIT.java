@@ -136,11 +136,12 @@ class GroupRacesIT {
             assertThat(answer).isNotDone();
         }
 
-        assertThat(answer.get()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        Errors error = answer.get();
+        sandbox.heal(EAST);
+        assertThat(error).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
         assertThat(east.offset("group", ORDERS))
                 .as("it was written, and refused only then")
                 .isEqualTo(4);
-        sandbox.heal(EAST);
     }
 
     @Test
@@ -183,6 +184,20 @@ class GroupRacesIT {
     @Order(5)
     void offsetsDoNotExpireJustAfterAFailover() {
         soon().during(Duration.ofSeconds(1)).until(() -> west.offset("expiring", ORDERS) == 5);
+    }
+
+    @Test
+    @Order(6)
+    void aRejoinDoesNotCorruptAnAnswerThatIsOnItsWay() throws Exception {
+        sandbox.start(WEST);
+        sandbox.start(EAST);
+        east.awaitEnd(ORDERS, 152);
+        soon().until(() -> east.describe(ORDERS).isr().size() == 3);
+        try (UnreadAnswer suffix = new UnreadAnswer(east.describe(ORDERS).leader(), ORDERS, 102)) {
+            sandbox.twinlog(EAST, "rejoin");
+
+            assertThat(suffix.read()).hasSize(50);
+        }
     }
 
     /** West gets half of a transaction and 50 records after it. Returns the position of a reader of them all. */

@@ -1,6 +1,7 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.agent.fence.Fence;
+import io.twinlog.agent.fence.SuffixAnswers;
 import io.twinlog.agent.fence.UncutPartitions;
 import io.twinlog.agent.follow.Following;
 import io.twinlog.agent.point.RecoveryPoints;
@@ -31,6 +32,7 @@ final class Components {
 
         // Mirroring.
         all.add(new UncutPartitions(broker));
+        all.add(new SuffixAnswers(broker));
         all.add(new io.twinlog.agent.mirror.Mirror(broker));
 
         // The recovery point.
