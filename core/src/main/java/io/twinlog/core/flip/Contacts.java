@@ -127,14 +127,16 @@ final class Contacts {
                 });
     }
 
-    /** The other cluster's present state, for a command that is refused without it. */
+    /** The other cluster's present state. A failed call moves on to another broker, so one silent broker is not enough to fail. */
+    CompletableFuture<DriverCalls.News> ask(Link own) {
+        return exchange(own, true).exceptionallyCompose(first -> exchange(own, true));
+    }
+
+    /** The same, for a command that is refused without it. */
     CompletableFuture<DriverCalls.News> require(Link own, String nextStep) {
-        // A failed call moves on to another broker, so one silent broker does not pass for a silent cluster.
-        return exchange(own, true)
-                .exceptionallyCompose(first -> exchange(own, true))
-                .exceptionally(failure -> {
-                    throw Words.peerSilent(own, failure, nextStep);
-                });
+        return ask(own).exceptionally(failure -> {
+            throw Words.peerSilent(own, failure, nextStep);
+        });
     }
 
     /** Raises the witness's floor to this state's ticket. */

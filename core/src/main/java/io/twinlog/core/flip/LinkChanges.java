@@ -139,7 +139,7 @@ final class LinkChanges {
             return deleteAsWriter(link, orderedBy);
         }
         return pilots.contacts(link)
-                .exchange(link, true)
+                .ask(link)
                 .handle((news, failure) -> {
                     if (failure != null && !call.vouchPeerDead()) {
                         throw Words.peerSilent(link, failure, "if it is gone for good, repeat with --vouch-peer-dead");
