@@ -13,10 +13,12 @@ each broker, and `Alignment` decides in one step. First copies, unclean election
 that path. It costs two more round trips after a leader change. A property test compares it with a record-by-record
 comparison after random unclean elections.
 
-Epochs alone were not enough in two cases:
+Epochs alone were not enough in three cases:
 
 - **Retention on the new writer erases the history.** The old writer's suffix then looks like a gap, and would vanish
   without quarantine. The stored cut serves as an upper bound.
+- **Both clusters added the same partition.** It has no cut, so the same erasure hid all of the old writer's records. At a
+  rejoin, a partition without a cut and without records of an earlier generation now counts as cut at 0.
 - **One epoch was written twice.** After a real power loss, a broker that had lost its tail (back to offset 104; the cut
   had been 166) replayed metadata in which it led, and our code aborted an open transaction in that old epoch. Both
   clusters then had the same epoch with different starts, and the rejoin hung. We had assumed that becoming leader means
@@ -35,7 +37,8 @@ A replica that is down keeps its suffix, and may be elected uncleanly generation
 | Wait for every replica | One dead broker would block a failover |
 
 The leader stores the log's epoch history for each absent replica only, and the replica removes the note once it is in sync.
-A healthy flip stores nothing.
+A healthy flip stores nothing. The notes first went with their link. Refusing to delete a link that has notes would have let
+one dead broker block the deletion, so they now pass to the cluster.
 
 ## Stale follower offsets
 
@@ -47,4 +50,10 @@ records that the follower lacks. The first experiment needed two hooks and a cou
 
 Holding alone fails after a long outage, and detection alone would copy partitions again after every pause, so there is both.
 Detection compares the shared prefix with each side's cleaner checkpoint. That is cautious, since a cleaning pass need not
-have removed a tombstone, but it needs no new stored state.
+have removed a tombstone, and it is not enough; see [copying again](compaction-after-an-outage.md).
+
+## Commits that a rejoin undoes
+
+They were first read from the producer state after the truncation, and kept in the leader's memory. A change of leader lost
+them, and a log that was emptied to be copied again never had them. They are now found before the truncation, from Kafka's
+last producer snapshot and the batch headers after it, and stored in the truncation's event. A dry run can list them too.

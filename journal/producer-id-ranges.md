@@ -33,6 +33,11 @@ would make the operator wait after the restart. So each broker notes the produce
 and a producer counts while that connection is open. This also gives its client ID and address for the refusal. A
 producer that is idle for long enough to lose its connections is missed.
 
+Nothing makes such a client take a new ID: on any error it only raises its epoch. And the writer's producer of the same ID
+must keep it, for its retries across a cut. So for old IDs alone, a batch that Kafka would take for a retry is compared with
+the stored one, and refused as out of order if its timestamp or its records differ. The client then starts a new epoch.
+The checksum would not do, since a broker may recompress a batch or stamp it with its own time.
+
 Every old ID counts, not only those below the writer's counter. That counter is gone once the writer has jumped, and both
 clusters start with the same blocks anyway.
 

@@ -54,6 +54,14 @@ final class FlipText {
         } else if (report.kind() == Kind.REJOIN) {
             text.append("No records ").append(were).append(" truncated.\n");
         }
+        List<Suffix> gaps = report.gaps();
+        if (gaps == null && report.kind() == Kind.FAILOVER) {
+            text.append(
+                    "\nWhether the old writer deleted records before they were copied is not known; see 'twinlog history'.\n");
+        } else if (gaps != null && !gaps.isEmpty()) {
+            text.append("\nOffsets that the old writer deleted before they were copied:\n")
+                    .append(ranges(gaps));
+        }
         if (!report.abortedTransactions().isEmpty()) {
             String which = report.kind() == Kind.REJOIN
                     ? "Transactions that had committed here and"

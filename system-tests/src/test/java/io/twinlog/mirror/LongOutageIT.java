@@ -9,16 +9,12 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,12 +65,8 @@ class LongOutageIT {
     }
 
     private static void compactOften(Site site) {
-        List<AlterConfigOp> changes = List.of(
-                new AlterConfigOp(new ConfigEntry("segment.ms", "200"), AlterConfigOp.OpType.SET),
-                new AlterConfigOp(new ConfigEntry("min.cleanable.dirty.ratio", "0"), AlterConfigOp.OpType.SET));
-        site.admin(admin -> admin.incrementalAlterConfigs(
-                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, OFFSETS.topic()), changes))
-                .all());
+        site.configure(OFFSETS.topic(), "segment.ms", "200");
+        site.configure(OFFSETS.topic(), "min.cleanable.dirty.ratio", "0");
     }
 
     private static long cleanedBelow(Site site) throws IOException {

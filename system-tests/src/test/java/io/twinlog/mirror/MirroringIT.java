@@ -1,5 +1,6 @@
 package io.twinlog.mirror;
 
+import static io.twinlog.mirror.Site.COMPACTED;
 import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -35,16 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** East writes and west mirrors, over a line that is long enough for fetches to be pipelined. */
 class MirroringIT {
     private static final Duration HOLD = Duration.ofSeconds(15);
-    private static final Map<String, String> COMPACTED = Map.of(
-            "cleanup.policy",
-            "compact",
-            "segment.ms",
-            "100",
-            "min.cleanable.dirty.ratio",
-            "0.01",
-            "delete.retention.ms",
-            "0");
-
     private static Sandbox sandbox;
     private static Site east;
     private static Site west;
@@ -68,7 +58,7 @@ class MirroringIT {
         west = new Site(sandbox, Sandbox.WEST);
         compacted = east.create("compacted", COMPACTED, 101, 102, 103);
         east.write(compacted, List.of("a=1", "b=1", "a=2", "c=1", "a=3"));
-        compactUntil(compacted, records -> !records.contains("a=2"));
+        east.compactUntil(compacted, replica -> !replica.records().contains("a=2"));
         beheaded = east.create("beheaded", Map.of(), 101, 102, 103);
         try (var producer = east.producer(Map.of("linger.ms", 10_000))) {
             numbered("k", 10)
@@ -184,12 +174,13 @@ class MirroringIT {
     void aTombstoneWaitsForTheStandbyAndAfterTooLongThePartitionIsCopiedAgain() {
         TopicPartition partition = east.create("tombstones", COMPACTED, 101, 102, 103);
         east.write(partition, List.of("a=1", "a=2", "b=1"));
-        compactUntil(partition, records -> !records.contains("a=1"));
+        east.compactUntil(partition, replica -> !replica.records().contains("a=1"));
         west.twinlog("link", "pause");
         long pausedNanos = System.nanoTime();
 
         east.write(partition, List.of("a=null"));
-        compactUntil(partition, records -> records.stream().noneMatch(record -> record.startsWith("a=")));
+        east.compactUntil(
+                partition, replica -> replica.records().stream().noneMatch(record -> record.startsWith("a=")));
 
         assertThat(Duration.ofNanos(System.nanoTime() - pausedNanos)).isGreaterThan(HOLD.dividedBy(2));
         assertThat(west.read(partition)).contains("a=2");
@@ -255,18 +246,6 @@ class MirroringIT {
             return written.length > 0
                     && west.replicas(partition).stream().allMatch(replica -> Arrays.equals(replica.bytes(), written));
         });
-    }
-
-    /** Only a new record rolls the active segment, and only new segments make the cleaner look again. */
-    private static void compactUntil(TopicPartition partition, Predicate<List<String>> done) {
-        try (var producer = east.producer(Map.of())) {
-            eventually().until(() -> {
-                Site.send(producer, partition, "filler=x");
-                return east.replicas(partition).stream()
-                        .map(ReplicaFiles::records)
-                        .allMatch(records -> !records.isEmpty() && done.test(records));
-            });
-        }
     }
 
     private static String noise(Random random, int bytes) {

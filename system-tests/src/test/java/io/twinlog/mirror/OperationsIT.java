@@ -19,12 +19,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionReplica;
@@ -144,6 +142,7 @@ class OperationsIT {
         east.twinlog("failover");
         grow(east, grown);
         east.write(grown, numbered("new", 5));
+        east.deleteBefore(grown, 4);
         sandbox.heal(Sandbox.WEST);
         JsonNode report = rejoinAtFirstWithoutAQuarantine(grown, numbered("lost", 3));
 
@@ -151,7 +150,7 @@ class OperationsIT {
                 .containsExactly("1");
         assertBothHold(undone, List.of());
 
-        assertBothHold(List.of(grown), numbered("new", 5));
+        assertBothHold(List.of(grown), List.of("new4=4"));
         assertBothHold(List.of(recreated), List.of("first=1"));
         assertThat(west.quarantined(grown)).containsExactly("0-3");
         assertThat(west.quarantined(recreated)).containsExactly("0-2");
@@ -267,16 +266,10 @@ class OperationsIT {
 
     private static void awaitInSync(Site site) {
         eventually()
-                .until(() -> describeAll(site).values().stream()
+                .until(() -> site.describeAll().values().stream()
                         .flatMap(topic -> topic.partitions().stream())
                         .allMatch(partition ->
                                 partition.isr().size() == partition.replicas().size()));
-    }
-
-    private static Map<String, TopicDescription> describeAll(Site site) {
-        var names = site.admin(admin ->
-                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
-        return site.admin(admin -> admin.describeTopics(names).allTopicNames());
     }
 
     private static List<TopicPartition> create(Site site, String topic, int partitions) {
@@ -325,18 +318,10 @@ class OperationsIT {
         for (Node broker : sandbox.cluster(site.name()).brokers()) {
             for (TopicPartition partition : partitions) {
                 var replica = new TopicPartitionReplica(partition.topic(), partition.partition(), broker.id());
-                moves.put(replica, broker.logDirs().get(broker.logDir().equals(disk(site, replica)) ? 1 : 0));
+                moves.put(replica, broker.logDirs().get(broker.logDir().equals(site.disk(replica)) ? 1 : 0));
             }
         }
-        site.admin(admin -> admin.alterReplicaLogDirs(moves).all());
-        moves.forEach((replica, target) -> eventually().until(() -> target.equals(disk(site, replica))));
-    }
-
-    private static String disk(Site site, TopicPartitionReplica replica) {
-        return site.admin(
-                        admin -> admin.describeReplicaLogDirs(List.of(replica)).all())
-                .get(replica)
-                .getCurrentReplicaLogDir();
+        site.moveReplicas(moves);
     }
 
     private static Set<TopicPartition> moving(Site site) {
@@ -347,7 +332,7 @@ class OperationsIT {
     /** Reassigns every replica of one broker to another, those of Kafka's and Twinlog's own topics too. */
     private static void replace(Site site, int old, int added) {
         Map<TopicPartition, Optional<NewPartitionReassignment>> moves = new HashMap<>();
-        describeAll(site)
+        site.describeAll()
                 .forEach((name, topic) -> topic.partitions()
                         .forEach(partition -> moves.put(
                                 new TopicPartition(name, partition.partition()),

@@ -22,7 +22,11 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /** A replica's files, read without asking its broker. */
 record ReplicaFiles(Path folder) {
     static ReplicaFiles of(Node node, TopicPartition partition) {
-        return new ReplicaFiles(Path.of(node.logDir(), partition.toString()));
+        return new ReplicaFiles(node.logDirs().stream()
+                .map(disk -> Path.of(disk, partition.toString()))
+                .filter(Files::exists)
+                .findFirst()
+                .orElse(Path.of(node.logDir(), partition.toString())));
     }
 
     private List<Path> segments() throws IOException {
@@ -58,6 +62,17 @@ record ReplicaFiles(Path folder) {
             }
         }
         return records;
+    }
+
+    /** Whether a transaction's marker is at an offset. Compaction may leave its batch behind, empty. */
+    boolean hasMarkerAt(long offset) {
+        for (RecordBatch batch :
+                MemoryRecords.readableRecords(ByteBuffer.wrap(bytes())).batches()) {
+            if (batch.baseOffset() == offset) {
+                return batch.isControlBatch() && batch.iterator().hasNext();
+            }
+        }
+        return false;
     }
 
     private static String text(ByteBuffer bytes) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,22 +15,41 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.TopicPartitionReplica;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.core.ConditionFactory;
 
 /** One cluster of a sandbox, through stock clients on its direct listener. */
 record Site(Sandbox sandbox, String name) {
+    static final Map<String, String> COMPACTED = Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "100",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "delete.retention.ms",
+            "0");
+    static final String FILLER = "filler=x";
+
     interface AdminWork<T> {
         org.apache.kafka.common.KafkaFuture<T> on(Admin admin);
     }
@@ -136,12 +156,32 @@ record Site(Sandbox sandbox, String name) {
     }
 
     ReplicaFiles replica(TopicPartition partition, int broker) {
-        return ReplicaFiles.of(
-                sandbox.cluster(name).brokers().stream()
-                        .filter(node -> node.id() == broker)
-                        .findFirst()
-                        .orElseThrow(),
-                partition);
+        return ReplicaFiles.of(broker(broker), partition);
+    }
+
+    Node broker(int id) {
+        return sandbox.cluster(name).brokers().stream()
+                .filter(node -> node.id() == id)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    Map<String, TopicDescription> describeAll() {
+        var names = admin(admin ->
+                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+        return admin(admin -> admin.describeTopics(names).allTopicNames());
+    }
+
+    /** Moves each replica to a log directory of its broker. */
+    void moveReplicas(Map<TopicPartitionReplica, String> moves) {
+        admin(admin -> admin.alterReplicaLogDirs(moves).all());
+        moves.forEach((replica, target) -> eventually().until(() -> target.equals(disk(replica))));
+    }
+
+    String disk(TopicPartitionReplica replica) {
+        return admin(admin -> admin.describeReplicaLogDirs(List.of(replica)).all())
+                .get(replica)
+                .getCurrentReplicaLogDir();
     }
 
     /** Passes the leadership to the next replica. */
@@ -163,6 +203,29 @@ record Site(Sandbox sandbox, String name) {
                     .extracting(node -> node.id())
                     .isEqualTo(expected);
         });
+    }
+
+    void configure(String topic, String setting, String value) {
+        var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+        admin(admin -> admin.incrementalAlterConfigs(
+                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                .all());
+    }
+
+    void deleteBefore(TopicPartition partition, long offset) {
+        admin(admin -> admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
+                .all());
+    }
+
+    /** Only a new record rolls the active segment, and only new segments make the cleaner look again. */
+    void compactUntil(TopicPartition partition, Predicate<ReplicaFiles> done) {
+        try (var producer = producer(Map.of())) {
+            eventually().until(() -> {
+                send(producer, partition, FILLER);
+                return replicas(partition).stream()
+                        .allMatch(replica -> !replica.records().isEmpty() && done.test(replica));
+            });
+        }
     }
 
     JsonNode twinlog(String... arguments) {

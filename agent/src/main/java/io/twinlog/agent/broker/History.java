@@ -12,4 +12,7 @@ public interface History {
 
     /** Blocks. Oldest first. */
     List<Event> events(String link);
+
+    /** Blocks. Only the events whose ID starts in this way, without the cost of decoding the reports of flips. */
+    List<Event> events(String link, String idPrefix);
 }

@@ -31,6 +31,7 @@ final class ControllerNode {
         MirrorAccess access = new MirrorAccess(log);
         serve(Store.ReadLinks.class, call -> store.read());
         serve(Store.CommitLink.class, store::commit);
+        serve(Store.ForgetNotes.class, store::forget);
         serve(ClosedListeners.ReopenListeners.class, call -> store.reopenListeners());
         serve(Store.RaiseEpochs.class, epochs::raise);
         serve(Store.BumpEpochs.class, epochs::bump);

@@ -2,6 +2,7 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.DeletedLinks;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,19 @@ final class LinkStore {
             write(closedListeners().after(current, next), batch);
         }
         return new Store.Committed(true, next);
+    }
+
+    CompletableFuture<Done> forget(Store.ForgetNotes call) {
+        Map<String, String> removals = call.names().stream()
+                .filter(name -> name.startsWith(StateCodec.NOTES))
+                .collect(Collectors.toMap(name -> name, name -> ""));
+        return log.write("ForgetNotes", batch -> {
+                    write(
+                            StateCodec.changes(log.quorum().settings(LinkView.STATE), StateCodec.CLUSTER, removals),
+                            batch);
+                    return Done.DONE;
+                })
+                .thenApply(MetadataLog.Written::answer);
     }
 
     /** Answers with those that were closed. */

@@ -88,6 +88,12 @@ enum Hook {
             "prepareInitProducerIdTransit",
             5,
             "sync.ProducerIdAdvice$Restart"),
+    /** Tells a retry from another producer's batch, for an ID that both clusters issued before they were linked. */
+    FALSE_RETRY(
+            "org.apache.kafka.storage.internals.log.UnifiedLog",
+            "analyzeAndValidateProducerState",
+            5,
+            "sync.ProducerIdAdvice$Retry"),
 
     // Mirroring.
     /** Keeps the index of aborts right when many batches are appended at once. */
@@ -98,6 +104,8 @@ enum Hook {
             "mirror.AbortIndexAdvice"),
     /** Applies a flip that the replica missed, before it leads. */
     ELECT("kafka.cluster.Partition", "makeLeader", 5, "mirror.MirrorAdvice$Elect"),
+    /** Empties a replica that was away while its leader copied the log again, before it fetches. */
+    FOLLOW("kafka.cluster.Partition", "makeFollower", 5, "mirror.MirrorAdvice$Follow"),
     /** Keeps a standby's own epochs out of its logs, and the epoch file's fsyncs out of a flip. */
     ASSIGN_EPOCH(
             "org.apache.kafka.storage.internals.log.UnifiedLog",
@@ -125,7 +133,7 @@ enum Hook {
             "mirror.MirrorAdvice$TruncateFollower"),
     /** Holds compaction below what both clusters will keep. */
     CLEAN("org.apache.kafka.storage.internals.log.LogToClean", Hook.CONSTRUCTOR, 4, "mirror.MirrorAdvice$Clean"),
-    /** Leaves a copy's retention to its source. */
+    /** Leaves a copy's retention to its source, and stops that of a writer that may have been deposed. */
     EXPIRE("org.apache.kafka.storage.internals.log.UnifiedLog", "deletableSegments", 1, "mirror.MirrorAdvice$Expire"),
     /** Moves a mirror's fetch session past what it was sent, so that its requests can be pipelined. */
     STREAM_SESSION(

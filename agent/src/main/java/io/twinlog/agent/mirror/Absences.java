@@ -3,47 +3,57 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.store.Json;
-import java.time.Duration;
+import io.twinlog.core.store.StateCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a suffix from coming back through a replica that missed a cut or a rejoin. As a follower it would truncate by
- * itself, but it may be elected first. So the leader leaves a note in the metadata log of what the log may hold, which
- * the replica applies before it leads and removes once it is in sync.
+ * Keeps dropped records from coming back through a replica that was away. After a cut or a rejoin it would truncate by
+ * itself as a follower, but it may be elected first. That its leader copied the log again it would never notice. So the
+ * leader leaves a note in the metadata log, which the replica applies before it leads or follows, and removes once it is
+ * in sync. Notes outlive their link.
  */
 final class Absences {
     private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
-    private static final String PREFIX = "absent.";
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final Broker broker;
+    private volatile @Nullable Mine mine;
 
-    /** @param band the logs describe all that the bands below this one wrote */
-    record Note(int band, List<Past> logs) {}
+    /**
+     * @param band the logs describe all that the bands below this one wrote
+     * @param emptied whether the logs were emptied instead
+     */
+    record Note(int band, List<Past> logs, boolean emptied) {}
 
     record Past(PartitionId partition, Lineage lineage) {}
+
+    /** This broker's notes in a view, one for each partition. */
+    private record Mine(LinkView view, Map<PartitionId, List<Note>> byPartition) {}
 
     Absences(Broker broker) {
         this.broker = broker;
@@ -51,70 +61,102 @@ final class Absences {
 
     /** Blocks until there is a note for each follower of these leaders that is out of sync. */
     void note(Link link, int band, Collection<Leader> leaders, Function<Leader, Lineage> past) {
-        Map<Integer, List<Past>> byFollower = new TreeMap<>();
         Map<Integer, Set<PartitionId>> noted = new HashMap<>();
+        Map<Leader, List<Integer>> absent = new HashMap<>();
         for (Leader leader : leaders) {
-            for (int follower : leader.absentFollowers()) {
-                if (!noted.computeIfAbsent(follower, id -> noted(link, id, band))
-                        .contains(leader.id())) {
-                    byFollower
-                            .computeIfAbsent(follower, id -> new ArrayList<>())
-                            .add(new Past(leader.id(), past.apply(leader)));
-                }
-            }
+            absent.put(
+                    leader,
+                    leader.absentFollowers().stream()
+                            .filter(follower -> !noted.computeIfAbsent(follower, id -> noted(link, id, band))
+                                    .contains(leader.id()))
+                            .toList());
         }
+        store(link, absent, past, logs -> new Note(band, logs, false));
+    }
+
+    /** Blocks until these followers of each leader have a note that its log was emptied. */
+    void noteEmptied(Link link, Map<Leader, List<Integer>> absent) {
+        store(link, absent, leader -> new Lineage(0, 0, List.of()), logs -> new Note(0, logs, true));
+    }
+
+    private void store(
+            Link link,
+            Map<Leader, List<Integer>> absent,
+            Function<Leader, Lineage> past,
+            Function<List<Past>, Note> note) {
+        Map<Integer, List<Past>> byFollower = new TreeMap<>();
+        absent.forEach((leader, followers) -> followers.forEach(follower -> byFollower
+                .computeIfAbsent(follower, id -> new ArrayList<>())
+                .add(new Past(leader.id(), past.apply(leader)))));
         Map<String, String> attachments = new HashMap<>();
         byFollower.forEach((follower, logs) ->
-                attachments.put(PREFIX + follower + "." + UUID.randomUUID(), Json.write(new Note(band, logs))));
-        commit(link, attachments);
+                attachments.put(StateCodec.NOTES + follower + "." + UUID.randomUUID(), Json.write(note.apply(logs))));
+        Attachments.store(broker, link, attachments);
     }
 
     private Set<PartitionId> noted(Link link, int follower, int band) {
-        return notesFor(broker.view(), link, follower).values().stream()
+        return notesFor(broker.view(), link.name(), follower).values().stream()
                 .filter(note -> note.band() == band)
                 .flatMap(note -> note.logs().stream().map(Past::partition))
                 .collect(Collectors.toSet());
     }
 
-    private static Map<String, Note> notesFor(LinkView view, Link link, int replica) {
+    private static Map<String, Note> notesFor(LinkView view, String owner, int replica) {
         Map<String, Note> notes = new HashMap<>();
-        for (String name : view.attachmentNames(link.name())) {
-            if (name.startsWith(PREFIX + replica + ".")) {
-                view.attachment(link.name(), name, Note.class).ifPresent(note -> notes.put(name, note));
+        for (String name : view.attachmentNames(owner)) {
+            if (name.startsWith(StateCodec.NOTES + replica + ".")) {
+                view.attachment(owner, name, Note.class).ifPresent(note -> notes.put(name, note));
             }
         }
         return notes;
     }
 
-    private void commit(Link link, Map<String, String> attachments) {
-        if (!attachments.isEmpty()
-                && !broker.network()
-                        .await(Address.CONTROLLER, new Store.CommitLink(link.at(), link, attachments), TIMEOUT)
-                        .applied()) {
-            throw new NoAnswer("link " + link.name() + " has moved on");
-        }
+    private static List<String> owners(LinkView view) {
+        return Stream.concat(view.links().stream().map(Link::name), Stream.of(StateCodec.CLUSTER))
+                .toList();
     }
 
-    /** This broker's notes in a view, for {@link #keepBelow}. */
-    Map<PartitionId, List<Note>> mine(LinkView view) {
-        Map<PartitionId, List<Note>> mine = new HashMap<>();
-        for (Link link : view.links()) {
-            for (Note note : notesFor(view, link, broker.brokerId()).values()) {
-                note.logs()
-                        .forEach(past -> mine.computeIfAbsent(past.partition(), id -> new ArrayList<>())
-                                .add(new Note(note.band(), List.of(past))));
+    /** This broker's notes for one of its logs. */
+    List<Note> of(UnifiedLog log) {
+        LinkView view = broker.view();
+        Mine known = mine;
+        if (known == null || known.view() != view) {
+            Map<PartitionId, List<Note>> byPartition = new HashMap<>();
+            for (String owner : owners(view)) {
+                for (Note note : notesFor(view, owner, broker.brokerId()).values()) {
+                    note.logs()
+                            .forEach(past -> byPartition
+                                    .computeIfAbsent(past.partition(), id -> new ArrayList<>())
+                                    .add(new Note(note.band(), List.of(past), note.emptied())));
+                }
             }
+            known = new Mine(view, byPartition);
+            mine = known;
         }
-        return mine;
+        return known.byPartition().getOrDefault(Logs.id(log), List.of());
     }
 
-    /** What a replica may keep under the notes for its partition. */
+    /** Runs in each new epoch of a follower, before it fetches. One that is in sync has applied its notes. */
+    void beforeFollowing(Partition partition, PartitionRegistration state) {
+        var log = partition.log();
+        if (log.isDefined()
+                && !Replicas.contains(state.isr, broker.brokerId())
+                && !log.get().isEmpty()
+                && of(log.get()).stream().anyMatch(Note::emptied)) {
+            LOG.info(
+                    "{} was copied again while this replica was away, so it starts from nothing",
+                    partition.topicPartition());
+            partition.truncateFullyAndStartAt(log.get().logStartOffset(), false, Optional.empty());
+        }
+    }
+
+    /** What a new leader may keep under its notes. An emptying does not count: its log is old, but whole. */
     static long keepBelow(UnifiedLog log, List<Note> notes) {
         Lineage own = Logs.lineage(log);
         long keepBelow = own.end();
         for (Note note : notes) {
             // With records of the note's band, it has followed a later leader.
-            if (own.startOfBand(note.band()) == own.end()) {
+            if (!note.emptied() && own.startOfBand(note.band()) == own.end()) {
                 keepBelow = Math.min(keepBelow, own.sharedEnd(note.logs().get(0).lineage()));
             }
         }
@@ -131,20 +173,26 @@ final class Absences {
     /** Removes this broker's notes that it has caught up with. The driver removes those of brokers that are gone. */
     void tidy() {
         LinkView view = broker.view();
-        for (Link link : view.links()) {
+        for (String owner : owners(view)) {
             Map<String, String> removals = new HashMap<>();
-            notesFor(view, link, broker.brokerId()).forEach((name, note) -> {
+            notesFor(view, owner, broker.brokerId()).forEach((name, note) -> {
                 if (note.logs().stream().allMatch(past -> isSettled(view, past.partition()))) {
                     removals.put(name, "");
                 }
             });
-            for (String name : broker.isDriver() ? view.attachmentNames(link.name()) : Set.<String>of()) {
-                if (name.startsWith(PREFIX)
+            for (String name : broker.isDriver() ? view.attachmentNames(owner) : Set.<String>of()) {
+                if (name.startsWith(StateCodec.NOTES)
                         && view.image().cluster().broker(Integer.parseInt(name.split("\\.", 3)[1])) == null) {
                     removals.put(name, "");
                 }
             }
-            commit(link, removals);
+            Link link = view.link(owner);
+            if (link != null) {
+                Attachments.store(broker, link, removals);
+            } else if (!removals.isEmpty()) {
+                broker.network()
+                        .await(Address.CONTROLLER, new Store.ForgetNotes(removals.keySet()), Attachments.TIMEOUT);
+            }
         }
     }
 

@@ -7,12 +7,13 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +22,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +48,7 @@ final class Aligner {
     private final LinkMirror owner;
     private final Executor repairs;
 
-    /** The source from which each compacted log was last copied from nothing. */
-    private final Map<PartitionId, Origin> origins = new ConcurrentHashMap<>();
-
-    private final Map<PartitionId, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
-
-    private record Origin(int sourceBroker, long cleanedBelow) {}
+    private final Refills refills;
 
     private record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage own, Alignment alignment) {
         long sourceStart() {
@@ -62,12 +59,18 @@ final class Aligner {
             return !own.isEmpty() && alignment.keepBelow() < own.end();
         }
 
+        /** Whether it drops records that the source has too, because one side has compacted. */
+        boolean copiesAgain() {
+            return alignment.restart() == Restart.SOURCE_CLEANED || alignment.restart() == Restart.COPY_CLEANED;
+        }
+
         boolean changesLog() {
             return alignment.keepBelow() < own.end() || alignment.restart() != Restart.NONE;
         }
     }
 
-    Aligner(Broker broker, LinkMirror owner, Executor repairs) {
+    Aligner(Broker broker, LinkMirror owner, Refills refills, Executor repairs) {
+        this.refills = refills;
         this.broker = broker;
         this.owner = owner;
         this.repairs = repairs;
@@ -114,6 +117,7 @@ final class Aligner {
         Map<TopicPartition, Long> cleanedBelow = Internals.cleanedBelow(broker);
         Iterator<SourceLogs.@Nullable SourceLog> logs = described.logs().iterator();
         List<Plan> changes = new ArrayList<>();
+        List<Plan> aligned = new ArrayList<>();
         routes.forEach((copy, route) -> orPostpone(List.of(copy), () -> {
             SourceLogs.SourceLog source = logs.next();
             if (source == null) {
@@ -123,46 +127,85 @@ final class Aligner {
                     link,
                     copy,
                     route,
-                    source,
+                    isRejoin(link) ? source.forOldWriter(link.generation()) : source,
                     Logs.describe(
                             copy.leader.log(),
                             cleanedBelow,
                             source.log().lineage().eras()));
-            if (plan.changesLog()) {
-                changes.add(plan);
-            } else {
-                attach(plan);
-            }
+            (plan.changesLog() ? changes : aligned).add(plan);
         }));
-        List<Plan> saved = inParallel(changes, plan -> quarantine(link, plan));
-        record(link, saved);
-        inParallel(saved, this::apply);
+        attach(link, aligned);
+        Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
+        List<Plan> saved = inParallel(changes, plan -> undone.put(plan, quarantine(link, plan)));
+        record(link, saved, undone.values().stream().flatMap(List::stream).toList());
+        refills.begin(link, sourceEnds(saved.stream().filter(Plan::copiesAgain)));
+        attach(
+                link,
+                inParallel(saved, this::apply).stream()
+                        .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
+                        .toList());
         owner.wake();
     }
 
+    private static boolean isRejoin(Link link) {
+        Order order = link.state().order();
+        return order != null && order.kind() == FlipReport.Kind.REJOIN;
+    }
+
+    private static Map<Leader, Long> sourceEnds(Stream<Plan> plans) {
+        return plans.collect(Collectors.toMap(
+                plan -> plan.copy().leader, plan -> plan.source().highWatermark()));
+    }
+
     private Plan plan(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source, Alignment.Log own) {
-        // A first copy lies below what its source has cleaned, yet misses nothing while that source cleans no more.
-        boolean unchanged =
-                new Origin(route.leader(), source.log().cleanedBelow()).equals(origins.get(copy.leader.id()));
         Alignment.Log theirs = new Alignment.Log(
                 source.log().lineage(),
-                unchanged ? 0 : source.log().cleanedBelow(),
+                copy.compaction.cleanedBelow(route.leader(), source.log()),
                 Math.min(source.log().conflict(), copy.conflict()));
         return new Plan(copy, route, source, own.lineage(), Alignment.of(own, theirs, link.generation(), source.cut()));
     }
 
+    private void attach(Link link, List<Plan> plans) {
+        Map<Boolean, List<Plan>> byRefill =
+                plans.stream().collect(Collectors.partitioningBy(plan -> isRefill(link, plan)));
+        byRefill.getOrDefault(false, List.of()).forEach(this::attach);
+        List<Plan> refilled = byRefill.getOrDefault(true, List.of());
+        if (refilled.isEmpty()) {
+            return;
+        }
+        orPostpone(refilled.stream().map(Plan::copy).toList(), () -> {
+            Map<Leader, Refills.Step> steps = refills.prepare(link, sourceEnds(refilled.stream()));
+            for (Plan plan : refilled) {
+                Copy copy = plan.copy();
+                switch (Objects.requireNonNull(steps.get(copy.leader))) {
+                    case WAIT -> copy.postpone(null);
+                    case RAISE_EPOCH -> copy.truncated();
+                    case FETCH -> {
+                        copy.compaction.startsFromNothing(
+                                plan.route().leader(), plan.source().log());
+                        attach(plan);
+                    }
+                }
+            }
+        });
+    }
+
+    /** Whether the copy, once aligned, holds nothing of a source that has been compacted. */
+    private boolean isRefill(Link link, Plan plan) {
+        boolean empty = plan.alignment().restart() != Restart.NONE
+                || plan.alignment().keepBelow() <= Math.max(plan.own().start(), plan.sourceStart());
+        long cleanedBelow = Math.max(
+                plan.source().log().cleanedBelow(), plan.copy().compaction.overtakenAt());
+        return empty && (cleanedBelow > plan.sourceStart() || refills.isUnderWay(link, plan.copy().leader));
+    }
+
     private void attach(Plan plan) {
+        orPostpone(List.of(plan.copy()), () -> startFetching(plan));
+    }
+
+    private void startFetching(Plan plan) {
         Copy copy = plan.copy();
         UnifiedLog log = copy.leader.log();
-        long cleanedBelow = plan.source().log().cleanedBelow();
-        if (log.isEmpty() && cleanedBelow > log.logEndOffset()) {
-            // Followers notice that the log was emptied only while it is still empty.
-            if (!copy.leader.followersReach(0)) {
-                copy.postpone(null);
-                return;
-            }
-            origins.put(copy.leader.id(), new Origin(plan.route().leader(), cleanedBelow));
-        }
         // An epoch that this cluster led without writing would be evicted by the next append, which then misplaces its
         // own.
         Lineage source = plan.source().log().lineage();
@@ -176,22 +219,26 @@ final class Aligner {
         tap.feed().add(tap);
     }
 
-    private void quarantine(Link link, Plan plan) {
-        if (plan.hasSuffix() && plan.copy().shadow == null) {
-            try {
-                broker.service(Quarantine.class)
-                        .save(
-                                link,
-                                plan.copy().leader.log(),
-                                plan.alignment().keepBelow(),
-                                plan.own().end());
-            } catch (RuntimeException e) {
-                throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
-            }
+    /** Returns the transactions that lose their commit. */
+    private List<AbortedTransaction> quarantine(Link link, Plan plan) {
+        if (!plan.hasSuffix() || plan.copy().shadow != null) {
+            return List.of();
         }
+        Leader leader = plan.copy().leader;
+        try {
+            broker.service(Quarantine.class)
+                    .save(
+                            link,
+                            leader.log(),
+                            plan.alignment().keepBelow(),
+                            plan.own().end());
+        } catch (RuntimeException e) {
+            throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
+        }
+        return UndoneCommits.of(leader, plan.alignment().keepBelow());
     }
 
-    private void record(Link link, List<Plan> plans) {
+    private void record(Link link, List<Plan> plans, List<AbortedTransaction> undone) {
         Map<Losses.Kind, List<Suffix>> ranges = new TreeMap<>();
         BiConsumer<Losses.Kind, Suffix> add = (kind, range) ->
                 ranges.computeIfAbsent(kind, key -> new ArrayList<>()).add(range);
@@ -210,19 +257,17 @@ final class Aligner {
             // What the writer had deleted before the link was made is no gap.
             if (restart == Restart.GAP && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING)) {
                 add.accept(Losses.Kind.GAP, leader.range(keepBelow, plan.sourceStart()));
-            } else if (restart == Restart.SOURCE_CLEANED || restart == Restart.COPY_CLEANED) {
+            } else if (plan.copiesAgain()) {
                 add.accept(Losses.Kind.RECOPY, leader.range(plan.own().start(), keepBelow));
             }
         }
-        ranges.forEach((kind, lost) -> Futures.await(Losses.record(broker, link, kind, lost)));
+        ranges.forEach((kind, lost) -> Futures.await(
+                Losses.record(broker, link, kind, lost, kind == Losses.Kind.TRUNCATION ? undone : List.of())));
     }
 
     private void apply(Plan plan) {
         Copy copy = plan.copy();
         Leader leader = copy.leader;
-        Set<Long> committing = plan.hasSuffix() && copy.shadow == null
-                ? Logs.firstCommitting(leader.log(), plan.alignment().keepBelow())
-                : Set.of();
         boolean applied = leader.exclusive(
                 () -> copy.mayChange()
                         && leader.log().logEndOffset() == plan.own().end(),
@@ -234,39 +279,19 @@ final class Aligner {
                     }
                 });
         if (applied) {
+            refills.emptied(leader);
             LOG.info(
                     "Aligned {} with the writer: its log ended at {}, now {}",
                     leader.name(),
                     plan.own().end(),
                     plan.alignment());
         }
-        if (applied && plan.hasSuffix() && copy.shadow == null) {
-            noteUndone(leader, committing);
+        // The new epoch also shows this broker its own note of a refill.
+        if (applied && (plan.copiesAgain() || (plan.hasSuffix() && copy.shadow == null))) {
             copy.truncated();
-        } else if (applied) {
-            attach(plan);
-        } else {
+        } else if (!applied) {
             copy.postpone(null);
         }
-    }
-
-    /** The truncation has made these transactions open again, and the writer's log aborts them. */
-    private void noteUndone(Leader leader, Set<Long> committing) {
-        undone.put(
-                leader.id(),
-                leader.openBelow(Long.MAX_VALUE).stream()
-                        .filter(producer -> committing.contains(producer.producerId()))
-                        .map(producer -> Cutter.aborted(
-                                leader,
-                                producer.producerId(),
-                                producer.producerEpoch(),
-                                producer.currentTxnStartOffset()))
-                        .toList());
-    }
-
-    /** The transactions whose commit the partition's last truncation on this broker dropped. */
-    List<AbortedTransaction> undone(PartitionId partition) {
-        return undone.getOrDefault(partition, List.of());
     }
 
     /** Returns the plans for which the step succeeded. */

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.client.Endpoint;
@@ -92,7 +93,7 @@ final class Cleaning {
     /** After a very long silence the writer must compact again. The standby's next alignment finds out, and copies anew. */
     private long writerLimit(Link link, PartitionId id, long holdMs) {
         Hold hold = hold(link, id);
-        return silentMs(hold) > holdMs ? Long.MAX_VALUE : hold.below();
+        return silentMs(hold) > holdMs && isSurelyWriter(link) ? Long.MAX_VALUE : hold.below();
     }
 
     private static long silentMs(Hold hold) {
@@ -175,7 +176,19 @@ final class Cleaning {
         return Done.DONE;
     }
 
-    /** A copy's segments go only once its source has deleted their records, whatever the local retention says. */
+    /** Without a lease it may have been deposed unawares, and then holds the only copy of its suffix. */
+    private boolean isSurelyWriter(Link link) {
+        return link.state().inOffice() && broker.service(Leases.class).holds(link);
+    }
+
+    /** Whether a local log follows its own retention. */
+    boolean mayExpire(UnifiedLog log) {
+        String topic = log.topicPartition().topic();
+        Link link = Logs.linkOf(broker.view(), topic);
+        return link == null || (!Logs.isCopy(broker.view(), topic) && isSurelyWriter(link));
+    }
+
+    /** Of the segments that retention would delete, those whose records are deleted already. */
     static List<LogSegment> belowStart(UnifiedLog log, List<LogSegment> expired) {
         List<LogSegment> deletable = new ArrayList<>();
         List<LogSegment> all = expired.isEmpty() ? expired : log.logSegments();

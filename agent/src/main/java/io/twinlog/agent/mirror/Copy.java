@@ -6,7 +6,7 @@ import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Detour;
 import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.Lineage;
-import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.mirror.SourceCompaction;
 import io.twinlog.core.report.PartitionLag;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +32,7 @@ final class Copy {
 
     final Leader leader;
     final @Nullable Shadow shadow;
+    final SourceCompaction compaction = new SourceCompaction();
 
     /** Deals the copies out among feeds. */
     final int serial = SERIALS.getAndIncrement();
@@ -85,10 +86,6 @@ final class Copy {
                 : new PartitionId(shadow.pointId(), leader.id().index());
     }
 
-    List<AbortedTransaction> undone() {
-        return owner.aligner().undone(leader.id());
-    }
-
     State state() {
         return state;
     }
@@ -120,6 +117,7 @@ final class Copy {
     synchronized void attach(Tap aligned) {
         tap = aligned;
         conflict = Alignment.Log.NO_CONFLICT;
+        compaction.aligned();
         state = State.FETCHING;
         lagClock = new LagClock(leader.log().logEndOffset(), System.nanoTime());
         heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
@@ -183,6 +181,10 @@ final class Copy {
         lagClock.heard(leader.log().logEndOffset(), highWatermark, System.nanoTime());
         sourceStart = start;
         sourceEnd = highWatermark;
+    }
+
+    long sourceEnd() {
+        return sourceEnd;
     }
 
     boolean isBehind() {

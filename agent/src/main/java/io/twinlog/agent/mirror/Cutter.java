@@ -48,6 +48,7 @@ final class Cutter {
 
     private final Broker broker;
     private final Absences absences;
+    private final Refills refills;
     private final Executor inspections;
     private final Executor repairs;
 
@@ -59,7 +60,8 @@ final class Cutter {
     /** @param releasedAt tells the cut of a topic that left the link from one after it came back; 0 in a flip */
     private record Attempt(Leader leader, long releasedAt) {}
 
-    Cutter(Broker broker, Absences absences, Executor inspections, Executor repairs) {
+    Cutter(Broker broker, Absences absences, Refills refills, Executor inspections, Executor repairs) {
+        this.refills = refills;
         this.broker = broker;
         this.absences = absences;
         this.inspections = inspections;
@@ -125,9 +127,9 @@ final class Cutter {
         if (lineage.startOfBand(link.state().localBand()) < lineage.end() || isOpen(link, leader)) {
             return leader.range(lineage.end(), lineage.end());
         }
-        if (isShort(link, leader, lineage)) {
-            throw new IllegalStateException("it ends at " + lineage.end() + ", short of the recovery point");
-        }
+        shortfall(link, leader, lineage).ifPresent(reason -> {
+            throw new IllegalStateException(reason);
+        });
         return leader.range(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
     }
 
@@ -138,18 +140,24 @@ final class Cutter {
                 || (now.phase().writerSide() && !broker.service(Openings.class).awaitsCut(leader.log()));
     }
 
-    /** A log that lost covered records would tear transactions, unless the writer itself had dropped them. */
-    private boolean isShort(Link link, Leader leader, Lineage lineage) {
+    /** Why a log must not be opened without the operator's word. */
+    private Optional<String> shortfall(Link link, Leader leader, Lineage lineage) {
         // A copy that leaves its link has no way to get the rest.
-        if (link.state().releasing()
-                || !leader.endsBelowPoint(link)
-                || leader.log().config().uncleanLeaderElectionEnable) {
-            return false;
+        if (link.state().releasing() || leader.log().config().uncleanLeaderElectionEnable) {
+            return Optional.empty();
         }
-        return saved(link)
-                .noneMatch(suffix -> isOf(suffix, leader)
-                        && suffix.suffixStart() <= lineage.end()
-                        && lineage.end() <= suffix.suffixEnd());
+        if (refills.isPartial(link, leader)) {
+            return Optional.of("it is only part of a copy of a compacted log, and may lack keys");
+        }
+        // A log that lost covered records would tear transactions, unless the writer itself had dropped them.
+        boolean isShort = leader.endsBelowPoint(link)
+                && saved(link)
+                        .noneMatch(suffix -> isOf(suffix, leader)
+                                && suffix.suffixStart() <= lineage.end()
+                                && lineage.end() <= suffix.suffixEnd());
+        return isShort
+                ? Optional.of("it ends at " + lineage.end() + ", short of the recovery point")
+                : Optional.empty();
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
@@ -212,11 +220,11 @@ final class Cutter {
                         .forEach(producer -> producerEpochs.put(producer.producerId(), producer.producerEpoch() - 1));
                 Internals.abortedAcross(log, cut)
                         .forEach((producer, first) -> aborted.add(
-                                aborted(leader, producer, producerEpochs.getOrDefault(producer, -1), first)));
+                                leader.aborted(producer, producerEpochs.getOrDefault(producer, -1), first)));
             }
         }
         if (!suffixes.isEmpty()) {
-            Futures.await(Losses.record(broker, link, Losses.Kind.CUT, suffixes));
+            Futures.await(Losses.record(broker, link, Losses.Kind.CUT, suffixes, List.of()));
         }
         return new Steps.Cut(new Positions(positions), aborted, suffixes);
     }
@@ -227,7 +235,7 @@ final class Cutter {
         List<Suffix> suffixes = new ArrayList<>();
         for (Leader leader : leaders) {
             Lineage lineage = Logs.lineage(leader.log());
-            if (isShort(link, leader, lineage)) {
+            if (shortfall(link, leader, lineage).isPresent()) {
                 continue;
             }
             long cut = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
@@ -239,16 +247,11 @@ final class Cutter {
             for (var producer : leader.log().activeProducers()) {
                 long first = open.getOrDefault(producer.producerId(), producer.currentTxnStartOffset());
                 if (first >= 0 && first < cut) {
-                    aborted.add(aborted(leader, producer.producerId(), producer.producerEpoch(), first));
+                    aborted.add(leader.aborted(producer.producerId(), producer.producerEpoch(), first));
                 }
             }
         }
         return new Steps.Cut(new Positions(positions), aborted, suffixes);
-    }
-
-    static AbortedTransaction aborted(Leader leader, long producer, int producerEpoch, long firstOffset) {
-        return new AbortedTransaction(
-                producer, producerEpoch, leader.name().topic(), leader.name().partition(), firstOffset);
     }
 
     /** What was quarantined in the generation that is ending. A pending partition is cut after the next has begun. */

@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.PartitionId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,21 +18,19 @@ final class Elections {
     private final Broker broker;
     private final Absences absences;
     private volatile @Nullable Thread electing;
-    private @Nullable Map<PartitionId, List<Absences.Note>> notes;
+
     private boolean newLeader;
     private @Nullable Partition elected;
     private boolean truncated;
 
     /** Leaders that stay closed until they have aborted what an earlier generation left open. */
-    private final Map<TopicPartition, Leader> unfinished = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, Unfinished> unfinished = new ConcurrentHashMap<>();
+
+    private record Unfinished(Leader leader, long oldGenerationEnd) {}
 
     Elections(Broker broker, Absences absences) {
         this.broker = broker;
         this.absences = absences;
-    }
-
-    void newView() {
-        notes = null;
     }
 
     void begin(Partition partition) {
@@ -54,33 +51,39 @@ final class Elections {
      */
     boolean beforeEpoch(UnifiedLog log, int localEpoch) {
         electing = null;
-        if (notes == null) {
-            notes = absences.mine(broker.view());
+        List<Absences.Note> notes = newLeader ? absences.of(log) : List.of();
+        boolean linked = Logs.linkOf(broker.view(), log.topicPartition().topic()) != null;
+        if (!linked && notes.isEmpty()) {
+            return false;
         }
-        long keepBelow =
-                newLeader ? Absences.keepBelow(log, notes.getOrDefault(Logs.id(log), List.of())) : log.logEndOffset();
+        long keepBelow = notes.isEmpty() ? log.logEndOffset() : Absences.keepBelow(log, notes);
         Partition partition = Objects.requireNonNull(elected);
         truncated = keepBelow < log.logEndOffset();
         if (truncated) {
-            partition.truncateTo(keepBelow, false);
+            // A copy can get again what compaction removed for the sake of its suffix. Any other log keeps what it has.
+            boolean copy = Logs.isCopy(broker.view(), partition.topic());
+            partition.truncateTo(copy ? Truncations.followerOffset(broker, log, keepBelow) : keepBelow, false);
         }
         if (!Logs.isCurrent(broker, broker.view())) {
             return true;
         }
-        findUnfinishedCut(partition, log, localEpoch);
+        findUnfinishedCut(new Leader(broker, partition, Logs.id(log), localEpoch), notes);
         return truncated
                 || Logs.isCopy(broker.view(), partition.topic())
                 || broker.service(Openings.class).awaitsCut(log);
     }
 
     /** A replica that missed the cut lacks its markers, and no coordinator knows those transactions. */
-    private void findUnfinishedCut(Partition partition, UnifiedLog log, int localEpoch) {
-        Link link = broker.view().linkOfTopic(partition.topic());
-        Leader leader = new Leader(broker, partition, Logs.id(log), localEpoch);
-        if (link != null
-                && oldGenerationEnd(link, log) > 0
-                && !leader.openBelow(oldGenerationEnd(link, log)).isEmpty()) {
-            unfinished.put(leader.name(), leader);
+    private void findUnfinishedCut(Leader leader, List<Absences.Note> notes) {
+        Link link = broker.view().linkOfTopic(leader.name().topic());
+        long end = link != null
+                ? oldGenerationEnd(link, leader.log())
+                : notes.stream()
+                        .mapToLong(note -> Logs.lineage(leader.log()).startOfBand(note.band()))
+                        .max()
+                        .orElse(0);
+        if (end > 0 && !leader.openBelow(end).isEmpty()) {
+            unfinished.put(leader.name(), new Unfinished(leader, end));
         }
     }
 
@@ -110,16 +113,17 @@ final class Elections {
 
     /** Like any write, an abort marker needs the lease. */
     void finishCuts() {
-        unfinished.values().removeIf(leader -> {
+        unfinished.values().removeIf(cut -> {
+            Leader leader = cut.leader();
             Link link = broker.view().linkOfTopic(leader.name().topic());
-            return link == null
-                    || !link.phase().writerSide()
+            return Logs.isCopy(broker.view(), leader.name().topic())
                     || leader.partition().getLeaderEpoch() > leader.localEpoch()
                     || leader.partition().log().isEmpty()
                     || leader.exclusive(
-                            () -> link.phase().takesWrites()
-                                    && broker.service(Leases.class).holds(link),
-                            () -> leader.abortBelow(oldGenerationEnd(link, leader.log())));
+                            () -> link == null
+                                    || (link.phase().takesWrites()
+                                            && broker.service(Leases.class).holds(link)),
+                            () -> leader.abortBelow(cut.oldGenerationEnd()));
         });
     }
 }

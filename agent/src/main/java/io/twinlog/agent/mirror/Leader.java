@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -74,6 +75,10 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     Suffix range(long start, long end) {
         return new Suffix(partition.topic(), partition.partitionId(), start, end);
+    }
+
+    AbortedTransaction aborted(long producer, int producerEpoch, long firstOffset) {
+        return new AbortedTransaction(producer, producerEpoch, partition.topic(), partition.partitionId(), firstOffset);
     }
 
     /** Whether the log lacks records that the usable recovery point covers. */

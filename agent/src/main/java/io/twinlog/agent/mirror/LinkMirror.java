@@ -56,10 +56,10 @@ final class LinkMirror {
     private volatile boolean stopped;
     private long relocatedNanos = System.nanoTime();
 
-    LinkMirror(Broker broker, Link link, Executor repairs) {
+    LinkMirror(Broker broker, Link link, Refills refills, Executor repairs) {
         this.broker = broker;
         this.first = link;
-        this.aligner = new Aligner(broker, this, repairs);
+        this.aligner = new Aligner(broker, this, refills, repairs);
     }
 
     void start() {
@@ -227,10 +227,6 @@ final class LinkMirror {
 
     Dialer dialer() {
         return broker.network().peerConnections().dialer();
-    }
-
-    Aligner aligner() {
-        return aligner;
     }
 
     Throttle throttle() {

@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.server.storage.log.FetchIsolation;
@@ -88,26 +88,19 @@ final class Logs {
                 lineage, Math.min(cleanedBelow.getOrDefault(log.topicPartition(), 0L), lineage.end()), conflict);
     }
 
-    /** The producers whose first marker from an offset on is a commit. */
-    static Set<Long> firstCommitting(UnifiedLog log, long from) {
-        Set<Long> ended = new HashSet<>();
-        Set<Long> committing = new HashSet<>();
+    /** Visits the batches that begin in a range. Only their headers are read, unless the visitor asks for more. */
+    static void scan(UnifiedLog log, long from, long to, Consumer<RecordBatch> visitor) {
         long next = Math.max(from, log.logStartOffset());
-        for (long before = -1; before < next && next < log.logEndOffset(); ) {
+        for (long before = -1; before < next && next < to; ) {
             before = next;
             for (RecordBatch batch : read(log, next, SCAN_BYTES)) {
-                if (batch.isControlBatch() && ended.add(batch.producerId()) && isCommit(batch)) {
-                    committing.add(batch.producerId());
+                if (batch.baseOffset() >= to) {
+                    return;
                 }
+                visitor.accept(batch);
                 next = batch.nextOffset();
             }
         }
-        return committing;
-    }
-
-    private static boolean isCommit(RecordBatch control) {
-        var marker = control.iterator();
-        return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
     }
 
     private static @Nullable RecordBatch batchFrom(UnifiedLog log, long offset) {

@@ -3,7 +3,9 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.History;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Writes to the history what a standby dropped or never got. */
 final class Losses {
@@ -31,7 +34,21 @@ final class Losses {
 
     private Losses() {}
 
-    static CompletableFuture<Done> record(Broker broker, Link link, Kind kind, List<Suffix> ranges) {
+    /** Blocks. The events of one kind in the link's generation. */
+    static Stream<Event> recorded(Broker broker, Link link, Kind kind) {
+        return broker.service(History.class).events(link.name(), kind.word).stream()
+                .filter(event -> event.generation() == link.generation());
+    }
+
+    static Steps.Gaps gaps(Broker broker, Link link) {
+        return new Steps.Gaps(recorded(broker, link, Kind.GAP)
+                .flatMap(event -> event.ranges().stream())
+                .distinct()
+                .toList());
+    }
+
+    static CompletableFuture<Done> record(
+            Broker broker, Link link, Kind kind, List<Suffix> ranges, List<AbortedTransaction> undone) {
         List<Suffix> sorted = ranges.stream()
                 .sorted(Comparator.comparing(Suffix::topic).thenComparingInt(Suffix::partition))
                 .toList();
@@ -48,6 +65,7 @@ final class Losses {
                         kind.word,
                         summary,
                         sorted,
-                        null));
+                        null,
+                        undone));
     }
 }

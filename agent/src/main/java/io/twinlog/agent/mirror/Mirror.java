@@ -4,7 +4,9 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Threads;
+import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
@@ -38,7 +40,8 @@ public final class Mirror implements Component, Openings {
     final EpochCheckpoints checkpoints = new EpochCheckpoints();
     final ProducerSnapshots snapshots = new ProducerSnapshots();
 
-    private final Absences absences;
+    final Absences absences;
+    private final Refills refills;
     private final Map<String, LinkMirror> mirrors = new ConcurrentHashMap<>();
     private final ExecutorService repairs = pool("repair", REPAIR_THREADS);
     private final ExecutorService inspections =
@@ -52,15 +55,21 @@ public final class Mirror implements Component, Openings {
         Internals.check();
         this.broker = broker;
         absences = new Absences(broker);
+        refills = new Refills(broker, absences);
         sourceLogs = new SourceLogs(broker);
         cleaning = new Cleaning(broker);
         elections = new Elections(broker, absences);
-        new Cutter(broker, absences, inspections, repairs);
+        new Cutter(broker, absences, refills, inspections, repairs);
         new Reconciler(broker, absences, this::copies);
+        broker.calls()
+                .serve(
+                        Steps.ListGaps.class,
+                        Access.NODE,
+                        (call, caller) -> Losses.gaps(broker, broker.awaitLink(call.link())));
         broker.provide(Openings.class, this);
         broker.health()
                 .register((link, report) ->
-                        mirrorOf(link).ifPresent(mirror -> MirrorHealth.report(link, mirror, report)));
+                        mirrorOf(link).ifPresent(mirror -> MirrorHealth.report(link, mirror, refills, report)));
     }
 
     /** Its queue holds one task of each partition at most. */
@@ -84,14 +93,14 @@ public final class Mirror implements Component, Openings {
         broker.threads().repeat("absences", Duration.ofSeconds(5), absences::tidy);
         broker.threads()
                 .repeat(
+                        "refills",
+                        Duration.ofSeconds(2),
+                        () -> broker.links().forEach(link -> refills.tidy(link, copies(link))));
+        broker.threads()
+                .repeat(
                         "cleaning",
                         Cleaning.ANNOUNCE_EVERY,
                         () -> broker.links().forEach(link -> cleaning.announce(link, copies(link))));
-    }
-
-    @Override
-    public void beforeMetadata(LinkView previous, LinkView view) {
-        elections.newView();
     }
 
     @Override
@@ -106,7 +115,7 @@ public final class Mirror implements Component, Openings {
         for (Link link : view.links()) {
             LinkMirror mirror = mirrors.get(link.name());
             if (mirror == null && link.phase().mirrors()) {
-                mirror = new LinkMirror(broker, link, repairs);
+                mirror = new LinkMirror(broker, link, refills, repairs);
                 mirrors.put(link.name(), mirror);
                 mirror.start();
             } else if (mirror != null

@@ -11,6 +11,7 @@ import kafka.server.OffsetTruncationState;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -29,6 +30,16 @@ final class MirrorAdvice {
         @Advice.OnMethodExit(onThrowable = Throwable.class)
         static void exit(@Advice.This Partition partition) {
             MirrorHooks.afterElection(partition);
+        }
+    }
+
+    static final class Follow {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This Partition partition,
+                @Advice.Argument(0) PartitionRegistration state,
+                @Advice.Return boolean newEpoch) {
+            MirrorHooks.afterFollowing(partition, state, newEpoch);
         }
     }
 

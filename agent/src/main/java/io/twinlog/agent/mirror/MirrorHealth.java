@@ -17,7 +17,7 @@ import java.util.TreeMap;
 final class MirrorHealth {
     private MirrorHealth() {}
 
-    static void report(Link link, LinkMirror mirror, Health.Report report) {
+    static void report(Link link, LinkMirror mirror, Refills refills, Health.Report report) {
         Map<Copy.Trouble.Kind, List<String>> troubles = new TreeMap<>();
         List<String> shortened = new ArrayList<>();
         long shadowLag = 0;
@@ -25,7 +25,9 @@ final class MirrorHealth {
             PartitionLag lag = copy.lag();
             if (copy.shadow == null) {
                 report.lags().add(lag);
-                if (copy.leader.leads() && copy.isBehind() && copy.leader.endsBelowPoint(link)) {
+                if (copy.leader.leads()
+                        && ((copy.isBehind() && copy.leader.endsBelowPoint(link))
+                                || refills.isPartial(link, copy.leader))) {
                     shortened.add(copy.leader.name().toString());
                 }
             } else {

@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import kafka.server.OffsetTruncationState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.network.SocketServerConfigs;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.storage.internals.log.LogSegment;
@@ -45,16 +47,25 @@ public final class MirrorHooks {
 
     /** Returns whether Kafka must not record the epoch. */
     public static boolean assignEpoch(UnifiedLog log, int leaderEpoch, long start) {
-        if (linkOf(log.topicPartition()) == null) {
-            return false;
+        Mirror running = mirror;
+        return running != null
+                && ((running.elections.isElecting() && running.elections.beforeEpoch(log, leaderEpoch))
+                        || (linkOf(log.topicPartition()) != null
+                                && running.checkpoints.assignLater(log, leaderEpoch, start)));
+    }
+
+    public static void afterFollowing(Partition partition, PartitionRegistration state, boolean newEpoch) {
+        if (newEpoch) {
+            mirror().absences.beforeFollowing(partition, state);
         }
-        return (mirror().elections.isElecting() && mirror().elections.beforeEpoch(log, leaderEpoch))
-                || mirror().checkpoints.assignLater(log, leaderEpoch, start);
     }
 
     /** For an epoch above the log's last, answers as if the leader's own epoch began at the log's end. */
     public static Optional<OffsetAndEpoch> endOfEpoch(UnifiedLog log, int leaderEpoch, Optional<OffsetAndEpoch> stock) {
-        if (stock.isPresent() || leaderEpoch < 0 || linkOf(log.topicPartition()) == null) {
+        // An epoch beyond the first band tells of a link, also after the link has gone.
+        if (stock.isPresent()
+                || leaderEpoch < 0
+                || (leaderEpoch < EpochBands.WIDTH && linkOf(log.topicPartition()) == null)) {
             return stock;
         }
         long end = log.logEndOffset();
@@ -93,11 +104,12 @@ public final class MirrorHooks {
     }
 
     public static OffsetTruncationState followerTruncation(TopicPartition name, OffsetTruncationState stock) {
-        if (linkOf(name) == null) {
-            return stock;
-        }
         Broker broker = mirror().broker;
         return Logs.partition(broker, name)
+                .filter(partition -> linkOf(name) != null
+                        || !mirror().absences
+                                .of(partition.localLogOrException())
+                                .isEmpty())
                 .map(partition -> Truncations.followerOffset(broker, partition.localLogOrException(), stock.offset()))
                 .map(offset -> new OffsetTruncationState(offset, stock.truncationCompleted()))
                 .orElse(stock);
@@ -112,11 +124,7 @@ public final class MirrorHooks {
 
     public static List<LogSegment> expiredSegments(UnifiedLog log, List<LogSegment> stock) {
         Mirror running = mirror;
-        return running != null
-                        && Logs.isCopy(
-                                running.broker.view(), log.topicPartition().topic())
-                ? Cleaning.belowStart(log, stock)
-                : stock;
+        return running == null || running.cleaning.mayExpire(log) ? stock : Cleaning.belowStart(log, stock);
     }
 
     /** Where a fetch session's partition goes on after an answer; null if its reader says so itself. */

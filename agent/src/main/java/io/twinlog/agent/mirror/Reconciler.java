@@ -9,6 +9,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,12 +73,12 @@ final class Reconciler {
         List<Suffix> suffixes = broker.service(Quarantine.class).saved(link.name(), link.generation()).stream()
                 .filter(suffix -> names.contains(new TopicPartition(suffix.topic(), suffix.partition())))
                 .toList();
+        List<AbortedTransaction> undone = Losses.recorded(broker, link, Losses.Kind.TRUNCATION)
+                .flatMap(event -> event.abortedTransactions().stream())
+                .filter(aborted -> names.contains(new TopicPartition(aborted.topic(), aborted.partition())))
+                .toList();
         return new Steps.Reconciled(
-                aligned.keySet().stream().map(Leader::id).collect(Collectors.toSet()),
-                suffixes,
-                copies.apply(link).stream()
-                        .flatMap(copy -> copy.undone().stream())
-                        .toList());
+                aligned.keySet().stream().map(Leader::id).collect(Collectors.toSet()), suffixes, undone);
     }
 
     /** The part of the writer's log that earlier generations wrote, which can no longer grow. */
@@ -90,6 +91,7 @@ final class Reconciler {
         List<Leader> leaders = Leader.of(broker, link);
         Set<PartitionId> done = new HashSet<>();
         List<Suffix> suffixes = new ArrayList<>();
+        List<AbortedTransaction> undone = new ArrayList<>();
         if (leaders.isEmpty()) {
             return new Steps.Reconciled(done, suffixes);
         }
@@ -118,16 +120,21 @@ final class Reconciler {
                 if (source != null) {
                     Alignment.Log own = Logs.describe(
                             leader.log(), Map.of(), source.log().lineage().eras());
+                    int generation = described.state().generation();
                     long keepBelow = Alignment.of(
-                                    own, source.log(), described.state().generation(), source.cut())
+                                    own,
+                                    source.log(),
+                                    generation,
+                                    source.forOldWriter(generation).cut())
                             .keepBelow();
                     done.add(leader.id());
                     if (keepBelow < own.lineage().end() && !own.lineage().isEmpty()) {
                         suffixes.add(leader.range(keepBelow, own.lineage().end()));
+                        undone.addAll(UndoneCommits.of(leader, keepBelow));
                     }
                 }
             }
         });
-        return new Steps.Reconciled(done, suffixes);
+        return new Steps.Reconciled(done, suffixes, undone);
     }
 }

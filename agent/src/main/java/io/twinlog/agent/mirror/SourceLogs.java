@@ -40,7 +40,13 @@ final class SourceLogs {
     record Described(LinkState state, List<@Nullable SourceLog> logs) {}
 
     /** @param cut where this generation began; -1 if it did not begin with a cut */
-    record SourceLog(Alignment.Log log, long highWatermark, long cut) {}
+    record SourceLog(Alignment.Log log, long highWatermark, long cut) {
+        /** A partition that the new writer added has no cut, and shares nothing with one that the old writer added. */
+        SourceLog forOldWriter(int generation) {
+            boolean added = cut < 0 && log.lineage().belowBand(generation).isEmpty();
+            return added ? new SourceLog(log, highWatermark, 0) : this;
+        }
+    }
 
     SourceLogs(Broker broker) {
         this.broker = broker;

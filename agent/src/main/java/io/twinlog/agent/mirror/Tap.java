@@ -89,8 +89,11 @@ final class Tap {
         int from = 0;
         int to = 0;
         long base = -1;
-        long next = -1;
+        long next = copy.leader.log().logEndOffset();
         for (RecordBatch batch : records.batches()) {
+            if (overtaken(batch, next)) {
+                return false;
+            }
             if (to > from
                     && (to - from + batch.sizeInBytes() > segmentBytes
                             || batch.lastOffset() - base > Integer.MAX_VALUE)) {
@@ -104,6 +107,12 @@ final class Tap {
             next = batch.nextOffset();
         }
         return to == from || appendChunk(records.slice(from, to - from), next);
+    }
+
+    private boolean overtaken(RecordBatch batch, long expected) {
+        Integer records = batch.countOrNull();
+        boolean thinned = records != null && records <= batch.lastOffset() - batch.baseOffset();
+        return copy.compaction.overtakes(expected, thinned ? batch.nextOffset() : batch.baseOffset());
     }
 
     private boolean appendChunk(MemoryRecords chunk, long next) {

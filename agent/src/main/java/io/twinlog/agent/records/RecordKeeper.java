@@ -82,6 +82,11 @@ public final class RecordKeeper implements Component, History {
 
     @Override
     public List<Event> events(String link) {
-        return journal.values(EVENTS + link + "/", Event.class);
+        return events(link, "");
+    }
+
+    @Override
+    public List<Event> events(String link, String idPrefix) {
+        return journal.values(EVENTS + link + "/" + idPrefix, Event.class);
     }
 }

@@ -95,6 +95,11 @@ public interface Steps {
      */
     record Cut(Positions positions, List<AbortedTransaction> aborted, List<Suffix> suffixes) {}
 
+    /** To the standby's driver: what the writer deleted in this generation before it was copied. */
+    record ListGaps(LinkVersion link) implements Call<Gaps> {}
+
+    record Gaps(List<Suffix> ranges) {}
+
     /** To each broker after the cuts: its coordinators' groups are final and clamped. */
     record SettleGroups(LinkVersion link, Cuts cuts) implements Call<Coordinated> {}
 

@@ -5,6 +5,7 @@ import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the active controller serves. */
@@ -32,6 +33,9 @@ public interface Store {
 
     /** @param current the link as it now is, whether or not the change was applied */
     record Committed(boolean applied, @Nullable Link current) {}
+
+    /** Removes notes for absent replicas that have outlived their link. */
+    record ForgetNotes(Set<String> names) implements Call<Done> {}
 
     /** Lifts each leader epoch of the link that is below its local band into it. Repeating it changes nothing. */
     record RaiseEpochs(LinkVersion link) implements Call<Done> {}

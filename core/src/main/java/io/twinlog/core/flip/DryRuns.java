@@ -1,6 +1,7 @@
 package io.twinlog.core.flip;
 
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
@@ -28,7 +29,8 @@ final class DryRuns {
                         Site.LONG,
                         found::add,
                         () -> found.cuts.keySet().containsAll(partitions))
-                .handle((all, someArePending) -> {
+                .handle((all, someArePending) -> Done.DONE)
+                .thenCombine(found.readGaps(site, link), (cut, read) -> {
                     int generation = link.generation() + 1;
                     FlipReport report =
                             Reports.of(link, order, generation, true, lossy ? found : new Findings(), Map.of());
@@ -44,7 +46,10 @@ final class DryRuns {
                         (topics, brokers) -> {
                             Findings found = new Findings();
                             found.suffixes.addAll(topics.suffixes());
-                            brokers.forEach(answer -> found.suffixes.addAll(answer.suffixes()));
+                            for (Steps.Reconciled answer : brokers) {
+                                found.suffixes.addAll(answer.suffixes());
+                                found.aborted.addAll(answer.undone());
+                            }
                             return done(Reports.of(link, order, writer.generation(), true, found, Map.of()));
                         });
     }

@@ -1,7 +1,10 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
@@ -11,10 +14,13 @@ import io.twinlog.core.report.Suffix;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the brokers reported during a flip. Steps are repeated, so the same finding may come twice. */
 final class Findings {
@@ -22,6 +28,19 @@ final class Findings {
     final Set<Suffix> suffixes = new LinkedHashSet<>();
     final Set<AbortedTransaction> aborted = new LinkedHashSet<>();
     final Set<String> rewoundGroups = new TreeSet<>();
+
+    /** Null until the history has been read. */
+    @Nullable
+    List<Suffix> gaps;
+
+    /** Never fails: a failover does not wait for the history. */
+    CompletableFuture<Done> readGaps(Site site, Link link) {
+        return site.call(Address.DRIVER, new Steps.ListGaps(link.at()), Site.QUICK)
+                .handle((read, failure) -> {
+                    gaps = failure == null ? read.ranges() : null;
+                    return Done.DONE;
+                });
+    }
 
     void add(Steps.Cut cut) {
         cuts.putAll(cut.positions().byPartition());
@@ -33,6 +52,7 @@ final class Findings {
         suffixes.addAll(earlier.suffixes());
         aborted.addAll(earlier.abortedTransactions());
         rewoundGroups.addAll(earlier.rewoundGroups());
+        gaps = earlier.gaps();
     }
 
     Set<PartitionId> uncut(Set<PartitionId> partitions) {

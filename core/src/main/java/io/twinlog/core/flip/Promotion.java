@@ -44,6 +44,9 @@ final class Promotion {
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
+        if (failover) {
+            found.readGaps(job.site, link);
+        }
         // During the lease wait, patience costs nothing.
         Duration patience = failover ? LIMIT.minus(PATIENCE) : PATIENCE;
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))

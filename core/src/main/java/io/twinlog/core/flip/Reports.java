@@ -36,7 +36,8 @@ final class Reports {
                 List.copyOf(found.aborted),
                 List.of(),
                 List.copyOf(found.rewoundGroups),
-                phaseMs);
+                phaseMs,
+                order.kind() == FlipReport.Kind.FAILOVER ? found.gaps : List.of());
     }
 
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
@@ -67,6 +68,7 @@ final class Reports {
                 report.abortedTransactions(),
                 pending,
                 report.rewoundGroups(),
-                report.phaseMs());
+                report.phaseMs(),
+                report.gaps());
     }
 }

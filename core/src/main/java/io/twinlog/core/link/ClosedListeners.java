@@ -1,6 +1,7 @@
 package io.twinlog.core.link;
 
 import io.twinlog.core.call.Call;
+import io.twinlog.core.store.StateCodec;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * their addresses, and would take the copy for the original, so they serve nobody until the operator says so.
  */
 public record ClosedListeners(Set<String> names) {
-    /** They are stored like a link's attachment, under a name that no link can have. */
-    public static final String OWNER = "_cluster";
+    /** They are stored like a link's attachment. */
+    public static final String OWNER = StateCodec.CLUSTER;
 
     public static final String KEY = "closed";
     public static final ClosedListeners NONE = new ClosedListeners(Set.of());

@@ -1,6 +1,7 @@
 package io.twinlog.core.report;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the same for a repeated report of the same event, which replaces the earlier one
  * @param kind such as switchover, failover, rejoin, truncation or gap
  * @param ranges the records that were dropped or never copied
+ * @param abortedTransactions those that began below the ranges of a truncation, and had committed in them
  */
 public record Event(
         String id,
@@ -18,4 +20,21 @@ public record Event(
         String kind,
         String summary,
         List<Suffix> ranges,
-        @Nullable FlipReport report) {}
+        @Nullable FlipReport report,
+        List<AbortedTransaction> abortedTransactions) {
+    public Event {
+        abortedTransactions = Objects.requireNonNullElse(abortedTransactions, List.of());
+    }
+
+    public Event(
+            String id,
+            long timeMs,
+            String link,
+            int generation,
+            String kind,
+            String summary,
+            List<Suffix> ranges,
+            @Nullable FlipReport report) {
+        this(id, timeMs, link, generation, kind, summary, ranges, report, List.of());
+    }
+}

@@ -2,6 +2,7 @@ package io.twinlog.core.report;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of a flip.
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param pending the partitions that stay closed, as topic-index
  * @param rewoundGroups the groups that had read records beyond the cut
  * @param phaseMs how long each phase took, in order
+ * @param gaps in a failover, what the old writer had deleted before it was copied; null if that is not known
  */
 public record FlipReport(
         String link,
@@ -25,7 +27,8 @@ public record FlipReport(
         List<AbortedTransaction> abortedTransactions,
         List<String> pending,
         List<String> rewoundGroups,
-        Map<String, Long> phaseMs) {
+        Map<String, Long> phaseMs,
+        @Nullable List<Suffix> gaps) {
 
     public FlipReport withPhases(Map<String, Long> timed) {
         return new FlipReport(
@@ -40,7 +43,8 @@ public record FlipReport(
                 abortedTransactions,
                 pending,
                 rewoundGroups,
-                timed);
+                timed,
+                gaps);
     }
 
     public enum Kind {

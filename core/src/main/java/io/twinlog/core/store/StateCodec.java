@@ -22,6 +22,12 @@ public final class StateCodec {
     /** The broker ID whose settings hold the state. */
     public static final String RESOURCE = "2147483647";
 
+    /** Owns the attachments that belong to no link. No link can have this name. */
+    public static final String CLUSTER = "_cluster";
+
+    /** Starts the names of the notes for absent replicas, which pass to {@link #CLUSTER} when their link is deleted. */
+    public static final String NOTES = "absent.";
+
     private static final String VERSION = "v1/";
     private static final String LINK_SUFFIX = "/#0";
 
@@ -77,10 +83,16 @@ public final class StateCodec {
         Link next = commit.next();
         Map<String, String> values = new TreeMap<>(commit.attachments());
         values.put("", next == null ? "" : Json.write(next));
-        if (next == null) {
-            attachmentNames(settings, link).forEach(name -> values.put(name, ""));
+        Map<String, String> inherited = new TreeMap<>();
+        for (String name : next == null ? attachmentNames(settings, link) : Set.<String>of()) {
+            values.put(name, "");
+            if (name.startsWith(NOTES)) {
+                inherited.put(name, attachment(settings, link, name).orElseThrow());
+            }
         }
-        return changes(settings, link, values);
+        Map<String, String> changes = changes(settings, link, values);
+        changes.putAll(changes(settings, CLUSTER, inherited));
+        return changes;
     }
 
     /** The settings that change when these attachments are stored. Empty JSON removes one. */

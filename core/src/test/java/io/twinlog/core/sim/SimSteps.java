@@ -74,6 +74,9 @@ final class SimSteps {
                     List.of(),
                     List.of());
         }
+        if (call instanceof Steps.ListGaps) {
+            return new Steps.Gaps(List.of());
+        }
         if (call instanceof Steps.PrepareLink) {
             return Done.DONE;
         }

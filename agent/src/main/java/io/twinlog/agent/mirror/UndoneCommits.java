@@ -1,0 +1,93 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.core.report.AbortedTransaction;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.log.ProducerStateEntry;
+import org.apache.kafka.storage.internals.log.ProducerStateManager;
+import org.apache.kafka.storage.internals.log.SnapshotFile;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.LoggerFactory;
+
+/** Finds the transactions that a truncation will take the commit from, so that they can be recorded before it. */
+final class UndoneCommits {
+    private final Leader leader;
+    private final UnifiedLog log;
+    private final Map<Long, AbortedTransaction> open = new TreeMap<>();
+
+    private UndoneCommits(Leader leader) {
+        this.leader = leader;
+        this.log = leader.log();
+    }
+
+    /** Those that begin below an offset and commit from it on. */
+    static List<AbortedTransaction> of(Leader leader, long offset) {
+        return new UndoneCommits(leader).across(offset);
+    }
+
+    private List<AbortedTransaction> across(long offset) {
+        Set<Long> committing = firstCommitting(offset);
+        if (committing.isEmpty()) {
+            return List.of();
+        }
+        Logs.scan(log, loadSnapshot(offset), offset, batch -> {
+            if (batch.isControlBatch()) {
+                open.remove(batch.producerId());
+            } else if (batch.isTransactional()) {
+                begin(batch.producerId(), batch.producerEpoch(), batch.baseOffset());
+            }
+        });
+        open.keySet().retainAll(committing);
+        return List.copyOf(open.values());
+    }
+
+    /** The producers whose first marker from an offset on is a commit. */
+    private Set<Long> firstCommitting(long from) {
+        Set<Long> ended = new HashSet<>();
+        Set<Long> committing = new HashSet<>();
+        Logs.scan(log, from, log.logEndOffset(), batch -> {
+            if (batch.isControlBatch() && ended.add(batch.producerId()) && isCommit(batch)) {
+                committing.add(batch.producerId());
+            }
+        });
+        return committing;
+    }
+
+    private static boolean isCommit(RecordBatch control) {
+        var marker = control.iterator();
+        return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
+    }
+
+    /** Takes what was open at Kafka's last snapshot up to an offset, and returns where the log must be read from. */
+    private long loadSnapshot(long upTo) {
+        try {
+            SnapshotFile last = ProducerStateManager.listSnapshotFiles(log.dir()).stream()
+                    .filter(snapshot -> log.logStartOffset() <= snapshot.offset && snapshot.offset <= upTo)
+                    .max(Comparator.comparingLong(snapshot -> snapshot.offset))
+                    .orElse(null);
+            if (last == null) {
+                return 0;
+            }
+            for (ProducerStateEntry producer : ProducerStateManager.readSnapshot(last.file())) {
+                producer.currentTxnFirstOffset()
+                        .ifPresent(first -> begin(producer.producerId(), producer.producerEpoch(), first));
+            }
+            return last.offset;
+        } catch (IOException | org.apache.kafka.storage.internals.log.CorruptSnapshotException e) {
+            // A power loss can tear a snapshot, and Kafka then does without it too.
+            LoggerFactory.getLogger(UndoneCommits.class).info("Reading all of {}: {}", leader.name(), e.toString());
+            return 0;
+        }
+    }
+
+    private void begin(long producer, int producerEpoch, long offset) {
+        open.computeIfAbsent(producer, absent -> leader.aborted(producer, producerEpoch, offset));
+    }
+}

@@ -1,0 +1,81 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.sync.ProducerIdRanges;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.storage.internals.log.BatchMetadata;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/**
+ * Both clusters may have issued a producer ID before they were linked, to producers that were idle then. Kafka knows a
+ * retry by its sequence numbers alone, so for such an ID the records are compared too.
+ */
+public final class FalseRetries {
+    private FalseRetries() {}
+
+    /** Runs under the log's lock. A client answers the refusal by starting a new epoch, in which its batch is stored. */
+    public static void refuse(UnifiedLog log, MemoryRecords records) throws IOException {
+        // A client sends one batch for each partition.
+        RecordBatch batch = records.firstBatch();
+        Broker broker = Broker.running();
+        if (batch == null
+                || broker == null
+                || !ProducerIdRanges.isShared(batch.producerId())
+                || broker.view().linkOfTopic(log.topicPartition().topic()) == null) {
+            return;
+        }
+        BatchMetadata stored = log.producerStateManager()
+                .lastEntry(batch.producerId())
+                .filter(producer -> producer.producerEpoch() == batch.producerEpoch())
+                .flatMap(producer -> producer.batchMetadata().stream()
+                        .filter(last ->
+                                last.firstSeq() == batch.baseSequence() && last.lastSeq() == batch.lastSequence())
+                        .findFirst())
+                .orElse(null);
+        if (stored != null && !isSame(log, stored, batch)) {
+            throw new OutOfOrderSequenceException("Another producer has written to " + log.topicPartition()
+                    + " with the ID " + batch.producerId() + ", which both clusters issued before they were linked;"
+                    + " restart either producer.");
+        }
+    }
+
+    private static boolean isSame(UnifiedLog log, BatchMetadata stored, RecordBatch sent) throws IOException {
+        if (sent.timestampType() == TimestampType.CREATE_TIME && sent.maxTimestamp() != stored.timestamp()) {
+            return false;
+        }
+        if (stored.lastOffset() < log.logStartOffset()) {
+            return true;
+        }
+        var read = log.read(stored.lastOffset(), 1, FetchIsolation.LOG_END, true)
+                .records
+                .batches()
+                .iterator();
+        RecordBatch kept = read.hasNext() ? read.next() : null;
+        if (kept == null || kept.lastOffset() != stored.lastOffset()) {
+            return true;
+        }
+        Iterator<Record> sentRecords = sent.iterator();
+        for (Record record : kept) {
+            Record again = sentRecords.next();
+            // Compaction may have removed some.
+            while (again.sequence() != record.sequence()) {
+                again = sentRecords.next();
+            }
+            if (!Objects.equals(record.key(), again.key())
+                    || !Objects.equals(record.value(), again.value())
+                    || !Arrays.equals(record.headers(), again.headers())) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
