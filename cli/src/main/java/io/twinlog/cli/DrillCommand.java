@@ -59,7 +59,7 @@ final class DrillCommand extends Narrated {
                 defaultValue = "smoke",
                 paramLabel = "NAME|FILE",
                 description =
-                        "smoke (the default), chaos, chaos-small, chaos-short, torn, wide, kestrel-local, kestrel, or a file.")
+                        "smoke (the default), chaos, chaos-small, chaos-short, fifty-flips, torn, wide, kestrel-local, kestrel, or a file.")
         String name;
 
         @Option(
@@ -70,7 +70,7 @@ final class DrillCommand extends Narrated {
         long seed;
 
         Profile profile() {
-            return Profiles.load(name);
+            return Profiles.load(name, seed);
         }
     }
 }

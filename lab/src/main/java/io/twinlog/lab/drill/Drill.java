@@ -3,6 +3,9 @@ package io.twinlog.lab.drill;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.check.Checker;
+import io.twinlog.lab.drill.check.GrowthCheck;
+import io.twinlog.lab.drill.check.OffsetsCheck;
+import io.twinlog.lab.drill.check.ReplicaCheck;
 import io.twinlog.lab.drill.check.Verdict;
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Load;
@@ -10,19 +13,27 @@ import io.twinlog.lab.drill.load.Shard;
 import io.twinlog.lab.drill.load.Topics;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Profile;
+import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.RecordingFiles;
 import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.lab.sandbox.Usage;
 import io.twinlog.lab.sandbox.User;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 
@@ -41,20 +52,25 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         Workspace workspace = new Workspace(dir);
         narrator.accept("Starting east and west, %d Kafka brokers each, and a witness in %s."
                 .formatted(profile.brokers(), dir));
-        List<Path> logs = new ArrayList<>();
+        List<Verdict> further = new ArrayList<>();
         Sandbox sandbox = Sandbox.up(dir.resolve("sandbox"), options());
         Thread cleanup = new Thread(keep ? sandbox::down : sandbox::delete, "drill-cleanup");
         Runtime.getRuntime().addShutdownHook(cleanup);
         try (sandbox) {
-            exercise(layout, workspace, sandbox);
-            Stream.of(sandbox.east(), sandbox.west())
-                    .forEach(cluster -> cluster.nodes().forEach(node -> logs.add(node.output())));
+            exercise(layout, workspace, sandbox, further);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanup);
         }
         narrator.accept("Checking what clients sent and got back against the promises.");
         Timeline timeline = workspace.timeline();
+        List<Path> logs = nodes(sandbox).map(Node::output).toList();
         Verdict verdict = Checker.check(layout, timeline, new RecordingFiles(workspace.records()), logs);
+        if (timeline.bothRunning() && timeline.problems().isEmpty()) {
+            verdict = verdict.and(ReplicaCheck.judge(
+                    layout,
+                    Disasters.folders(nodes(sandbox).filter(Node::hasBroker).toList())));
+        }
+        verdict = further.stream().reduce(verdict, Verdict::and);
         boolean kept = keep || !verdict.violations().isEmpty();
         Report report = Report.of(profile, seed, timeline, verdict, kept ? dir : null);
         if (kept) {
@@ -65,7 +81,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         return report;
     }
 
-    private void exercise(Layout layout, Workspace workspace, Sandbox sandbox)
+    private void exercise(Layout layout, Workspace workspace, Sandbox sandbox, List<Verdict> further)
             throws IOException, InterruptedException {
         Bootstraps addresses = addresses(sandbox, User.APPLICATION);
         Operator operator =
@@ -85,30 +101,52 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             TimeUnit.SECONDS.sleep(profile.warmupS());
             long startUs = Clock.nowUs();
             TimeUnit.SECONDS.sleep(profile.steadyS());
-            Scenario scenario = new Scenario(
-                    layout,
-                    addresses,
-                    operator,
-                    new Faults(sandbox, layout, addresses(sandbox, User.OPERATOR), seed),
-                    load,
-                    narrator);
+            List<Map<String, Usage>> growth = new ArrayList<>();
+            Scenario scenario =
+                    new Scenario(layout, addresses(sandbox, User.OPERATOR), operator, sandbox, load, seed, narrator);
             try {
-                profile.steps().forEach(scenario::play);
+                scenario.play(() -> {
+                    if (profile.watchGrowth()) {
+                        operator.during("a full collection on every node", () -> growth.add(usage(sandbox)));
+                    }
+                });
             } catch (Refusal e) {
                 narrator.accept(String.valueOf(e.getMessage()));
                 operator.problem(String.valueOf(e.getMessage()));
             }
             workspace.saveSpan(Shard.ONLY, startUs, Clock.nowUs());
+            if (profile.watchGrowth()) {
+                workspace.save(dir.resolve("growth.json"), Json.write(growth));
+                further.add(GrowthCheck.judge(growth));
+            }
             narrator.accept("Stopping the load and reading both clusters to the end.");
             try {
                 load.finish();
                 if (workspace.operations().bothRunning()) {
                     operator.verify();
+                    operator.exportQuarantines();
+                    further.add(compareOffsets(layout, addresses));
                 }
             } catch (Refusal e) {
                 operator.problem(String.valueOf(e.getMessage()));
             }
         }
+    }
+
+    /** The last commits may still be crossing, so a difference must last. */
+    private static Verdict compareOffsets(Layout layout, Bootstraps addresses) {
+        Supplier<Verdict> compare = () -> OffsetsCheck.judge(
+                Topics.groupOffsets(layout, addresses, Site.EAST), Topics.groupOffsets(layout, addresses, Site.WEST));
+        Await.within(Duration.ofSeconds(30), () -> compare.get().violations().isEmpty());
+        return compare.get();
+    }
+
+    private static Stream<Node> nodes(Sandbox sandbox) {
+        return Stream.of(sandbox.east(), sandbox.west()).flatMap(cluster -> cluster.nodes().stream());
+    }
+
+    private static Map<String, Usage> usage(Sandbox sandbox) {
+        return nodes(sandbox).parallel().collect(Collectors.toMap(Node::name, sandbox::usage));
     }
 
     private static Bootstraps addresses(Sandbox sandbox, User user) {
@@ -125,10 +163,17 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 .brokers(profile.brokers())
                 .controllers(profile.controllers())
                 .heap(profile.heap())
+                .libfaketime(profile.libfaketime())
                 .rttMs(profile.rttMs())
                 .internalPartitions(profile.internalPartitions());
         if (profile.secured()) {
             options.secured();
+        }
+        if (profile.compacted()) {
+            options.setting("log.cleaner.backoff.ms", "3000");
+        }
+        if (profile.watchGrowth()) {
+            options.setting("metadata.log.max.snapshot.interval.ms", "5000");
         }
         profile.jvmOptions().forEach(options::jvmOption);
         profile.kafkaSettings().forEach(options::setting);

@@ -2,28 +2,30 @@ package io.twinlog.lab.drill;
 
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Topics;
+import io.twinlog.lab.drill.plan.FaultKind;
 import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Moment;
+import io.twinlog.lab.drill.plan.Profile;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
-import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.sandbox.Await;
-import io.twinlog.lab.sandbox.Cluster;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
-/** The faults that a drill causes in its sandbox. The seed chooses their kinds, targets and lengths. */
+/** The faults that a drill causes in its sandbox. The seed chooses their kinds, targets, lengths and moments. */
 final class Faults {
     private static final int SHORTEST_MS = 1_000;
     private static final int LONGEST_MS = 12_000;
     private static final long FLAP_MS = 700;
     private static final long SLOW_BYTES_A_SECOND = 300_000;
-    private static final long FALLING_BEHIND_MS = 3_000;
+    private static final int LONGEST_JUMP_S = 40;
 
     /** A fault that has been drawn. Running it causes it, holds it and repairs it. */
     record Plan(String what, Runnable action) {}
@@ -31,49 +33,150 @@ final class Faults {
     private final Sandbox sandbox;
     private final Layout layout;
     private final Bootstraps addresses;
+    private final long seed;
     private final SplittableRandom random;
+    private final Deque<FaultKind> coming = new ArrayDeque<>();
+    private int moments;
 
     Faults(Sandbox sandbox, Layout layout, Bootstraps addresses, long seed) {
         this.sandbox = sandbox;
         this.layout = layout;
         this.addresses = addresses;
+        this.seed = seed;
         this.random = new SplittableRandom(seed);
+        Profile profile = layout.profile();
+        List<FaultKind> kinds = profile.faultKinds().isEmpty() ? possibleKinds(profile) : profile.faultKinds();
+        profile.steps().stream()
+                .filter(step -> step == Step.FAULT || (profile.faultsInFlips() && step.isCommand()))
+                .forEach(step -> coming.add(pick(kinds)));
     }
 
-    /** How long after a command its fault strikes. */
-    long drawDelayMs(Step step) {
-        return random.nextLong(step == Step.SWITCHOVER ? 2_000 : 5_000);
+    private static List<FaultKind> possibleKinds(Profile profile) {
+        List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
+        kinds.removeIf(kind -> kind == FaultKind.WIPE_CONTROLLER && profile.controllers() < 3);
+        kinds.removeIf(
+                kind -> kind == FaultKind.JUMP_CLOCK && profile.libfaketime().isEmpty());
+        // A broker holds more of a flip than any other node, so it is struck more often.
+        kinds.addAll(List.of(FaultKind.KILL_BROKER, FaultKind.PAUSE_BROKER));
+        return kinds;
+    }
+
+    /** Consecutive seeds take a command's moments in turn, so that few runs cover them all. */
+    Moment drawMoment(Step step) {
+        List<Moment> all = Moment.of(step);
+        List<Moment> wanted =
+                all.stream().filter(layout.profile().faultMoments()::contains).toList();
+        List<Moment> from = wanted.isEmpty() ? all : wanted;
+        return from.get(Math.floorMod(seed + moments++, from.size()));
+    }
+
+    boolean nextLosesData() {
+        return coming.element().losesData();
+    }
+
+    boolean needsDiskImages() {
+        return coming.contains(FaultKind.OLD_DISK);
+    }
+
+    /**
+     * Keeps the disk of a cluster's driver as it is now. Kafka itself would bring deleted keys back from so old a
+     * replica of the compacted topic, so that is left out.
+     */
+    void saveDiskImage(Site site) {
+        sandbox.saveDisk(driver(site), layout.profile().prefix() + "-compacted");
     }
 
     /** One fault that the promises must survive, in one of the given clusters or between sites. */
     Plan draw(List<Site> running) {
         Site site = pick(running);
-        Cluster cluster = sandbox.cluster(site.toString());
-        String broker = pick(cluster.brokers()).name();
-        String controller = pick(cluster.controllers()).name();
         String name = site.toString();
+        String broker = random.nextBoolean()
+                ? driver(site)
+                : pick(sandbox.cluster(name).brokers()).name();
         String other =
                 running.size() > 1 && random.nextInt(3) > 0 ? site.other().toString() : Sandbox.WITNESS;
         long ms = random.nextLong(SHORTEST_MS, LONGEST_MS);
-        List<Plan> plans = new ArrayList<>();
-        for (String target : List.of(broker, broker, controller, Sandbox.WITNESS)) {
-            plans.add(hold("kill " + target, ms, () -> sandbox.kill(target), () -> sandbox.start(target)));
-            plans.add(hold("pause " + target, ms, () -> sandbox.pause(target), () -> sandbox.resume(target)));
-        }
         Runnable heal = () -> sandbox.heal(name);
-        plans.add(hold("wipe the disk of " + broker, ms, () -> sandbox.wipe(broker), () -> sandbox.start(broker)));
-        plans.add(hold("isolate " + broker, ms, () -> sandbox.isolate(broker), heal));
-        plans.add(hold("isolate " + name, ms, () -> sandbox.isolate(name), heal));
-        plans.add(hold("cut the line from " + name + " to " + other, ms, () -> sandbox.cut(name, other), heal));
-        plans.add(hold("cut the line from " + other + " to " + name, ms, () -> sandbox.cut(other, name), heal));
-        plans.add(hold(
-                "slow the line between " + name + " and " + other,
+        return switch (coming.remove()) {
+            case KILL_BROKER -> restart("kill ", broker, ms, sandbox::kill);
+            case PAUSE_BROKER -> pause(broker, ms);
+            case WIPE_BROKER -> restart("wipe the disk of ", broker, ms, sandbox::wipe);
+            case FILL_BROKER -> fill(broker, ms);
+            case OLD_DISK -> restart("put an old disk into ", driver(site), ms, sandbox::restoreDisk);
+            case ISOLATE_BROKER -> hold("isolate " + broker, ms, () -> sandbox.isolate(broker), heal);
+            case KILL_CONTROLLER -> restart("kill ", controller(site).name(), ms, sandbox::kill);
+            case PAUSE_CONTROLLER -> pause(controller(site).name(), ms);
+            case WIPE_CONTROLLER -> wipeController(site, ms);
+            case FILL_CONTROLLER -> fill(controller(site).name(), ms);
+            case PAUSE_WITNESS -> pause(Sandbox.WITNESS, ms);
+            case WIPE_WITNESS -> restart("wipe the ", Sandbox.WITNESS, ms, sandbox::wipe);
+            case RESTART_REGION -> restart("kill ", name, ms, sandbox::kill);
+            case PAUSE_REGION -> pause(name, ms);
+            case ISOLATE_REGION -> hold("isolate " + name, ms, () -> sandbox.isolate(name), heal);
+            case CUT_LINE -> random.nextBoolean() ? cut(name, other, ms, heal) : cut(other, name, ms, heal);
+            case SLOW_LINE ->
+                hold(
+                        "slow the line between " + name + " and " + other,
+                        ms,
+                        () -> sandbox.slow(name, other, SLOW_BYTES_A_SECOND),
+                        heal);
+            case FLAP_LINE ->
+                new Plan(
+                        "flap the line between " + name + " and " + other + " for " + ms + " ms",
+                        () -> flap(name, other, ms));
+            case JUMP_CLOCK -> jumpClock(random.nextBoolean() ? broker : name, ms);
+        };
+    }
+
+    /** The live broker with the lowest ID drives a cluster's flips. */
+    private String driver(Site site) {
+        return sandbox.cluster(site.toString()).brokers().get(0).name();
+    }
+
+    /** The active one, since a cluster hardly notices the loss of another. */
+    private Node controller(Site site) {
+        int active = Topics.activeController(addresses, site, -1);
+        return sandbox.cluster(site.toString()).controllers().stream()
+                .filter(node -> node.id() == active)
+                .findAny()
+                .orElseThrow();
+    }
+
+    private Plan restart(String verb, String target, long ms, Consumer<String> end) {
+        return hold(verb + target, ms, () -> end.accept(target), () -> sandbox.start(target));
+    }
+
+    private Plan pause(String target, long ms) {
+        return hold("pause " + target, ms, () -> sandbox.pause(target), () -> sandbox.resume(target));
+    }
+
+    private Plan fill(String node, long ms) {
+        return hold("fill the disk of " + node, ms, () -> sandbox.fillDisk(node), () -> {
+            sandbox.kill(node);
+            sandbox.start(node);
+        });
+    }
+
+    /** Raft is safe only if a voter that has forgotten its log takes no part in choosing its successor. */
+    private Plan wipeController(Site site, long ms) {
+        Node node = controller(site);
+        return hold("wipe the disk of " + node.name(), ms, () -> sandbox.wipe(node.name()), () -> {
+            Topics.activeController(addresses, site, node.id());
+            sandbox.start(node.name());
+        });
+    }
+
+    private Plan cut(String from, String to, long ms, Runnable heal) {
+        return hold("cut the line from " + from + " to " + to, ms, () -> sandbox.cut(from, to), heal);
+    }
+
+    private Plan jumpClock(String target, long ms) {
+        int seconds = random.nextInt(-LONGEST_JUMP_S, LONGEST_JUMP_S);
+        return hold(
+                "shift the clock of %s by %+d s".formatted(target, seconds),
                 ms,
-                () -> sandbox.slow(name, other, SLOW_BYTES_A_SECOND),
-                heal));
-        plans.add(new Plan(
-                "flap the line between " + name + " and " + other + " for " + ms + " ms", () -> flap(name, other, ms)));
-        return pick(plans);
+                () -> sandbox.shiftClock(target, Duration.ofSeconds(seconds)),
+                () -> sandbox.shiftClock(target, Duration.ZERO));
     }
 
     private static Plan hold(String what, long ms, Runnable cause, Runnable repair) {
@@ -92,56 +195,6 @@ final class Faults {
             sandbox.heal(site);
             sleep(FLAP_MS);
         }
-    }
-
-    void loseRegion(Step step, Site writer) {
-        switch (step) {
-            case FAILOVER_SILENT -> sandbox.silence(writer.toString());
-            case FAILOVER_ISOLATED -> sandbox.isolate(writer.toString());
-            case FAILOVER_LAGGING -> {
-                everyThirdBroker(writer.other()).forEach(broker -> sandbox.isolate(broker.name()));
-                sleep(FALLING_BEHIND_MS);
-                sandbox.kill(writer.toString());
-                sandbox.heal(writer.other().toString());
-            }
-            default -> sandbox.kill(writer.toString());
-        }
-    }
-
-    void restoreRegion(Step lostBy, Site site) {
-        if (lostBy == Step.FAILOVER_SILENT) {
-            sandbox.resume(site.toString());
-        }
-        sandbox.heal(site.toString());
-        sandbox.start(site.toString());
-    }
-
-    /** Lets some brokers miss writes, then makes them lead. Returns the time of the election. */
-    long electUncleanly(Site writer) {
-        List<Node> behind = everyThirdBroker(writer);
-        behind.parallelStream().forEach(broker -> sandbox.stop(broker.name()));
-        sleep(FALLING_BEHIND_MS);
-        sandbox.cluster(writer.toString()).brokers().stream()
-                .filter(broker -> !behind.contains(broker))
-                .forEach(broker -> sandbox.kill(broker.name()));
-        behind.forEach(broker -> sandbox.launch(broker.name()));
-        behind.forEach(broker -> sandbox.start(broker.name()));
-        Topics.electUncleanly(
-                layout,
-                addresses,
-                behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(",")),
-                behind.size());
-        long electedUs = Clock.nowUs();
-        sandbox.start(writer.toString());
-        return electedUs;
-    }
-
-    private List<Node> everyThirdBroker(Site site) {
-        List<Node> brokers = sandbox.cluster(site.toString()).brokers();
-        return IntStream.range(0, brokers.size())
-                .filter(i -> i % 3 == 2)
-                .mapToObj(brokers::get)
-                .toList();
     }
 
     private <T> T pick(List<T> items) {

@@ -90,7 +90,7 @@ public final class ManualDrill {
                                         List.of("--json", "--bootstrap-server", addresses.direct(site)))
                                 .flatMap(List::stream)
                                 .toList()));
-        if (step == Step.FAULT || step == Step.UNCLEAN_ELECTION) {
+        if (!step.isCommand()) {
             throw new Refusal(
                     "'" + step + "' is not a flip; cause it yourself and note it with 'twinlog drill fault'.");
         }

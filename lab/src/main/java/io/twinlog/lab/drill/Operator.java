@@ -89,15 +89,11 @@ final class Operator {
         long endUs = Clock.nowUs();
         JsonNode whole = report.path("pending").isEmpty() ? report : awaitWholeReport(to, command, report);
         Map<Integer, Long> cuts = new HashMap<>();
-        Map<Integer, Set<Long>> aborted = new HashMap<>();
+
         eachPartition(
                 whole.path("partitions"),
                 (number, entry) -> cuts.put(number, entry.required("cut_offset").asLong()));
-        eachPartition(
-                whole.path("aborted_transactions"),
-                (number, entry) -> aborted.computeIfAbsent(number, n -> new HashSet<>())
-                        .add(entry.required("first_offset").asLong()));
-        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted, suffixes(whole.path("suffixes")));
+        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted(whole), suffixes(whole.path("suffixes")));
         flips.add(flip);
         save(command, whole);
         return flip;
@@ -107,7 +103,7 @@ final class Operator {
         Site site = writer().other();
         long startUs = Clock.nowUs();
         JsonNode report = order(site, "rejoin");
-        Rejoin rejoin = new Rejoin(site, startUs, Clock.nowUs(), suffixes(report.path("partitions")));
+        Rejoin rejoin = new Rejoin(site, startUs, Clock.nowUs(), suffixes(report.path("partitions")), aborted(report));
         rejoins.add(rejoin);
         save("rejoin", report);
         return rejoin;
@@ -124,8 +120,11 @@ final class Operator {
                 MappingIterator<JsonNode> records =
                         Json.TEXT.readerFor(JsonNode.class).readValues(lines)) {
             eachPartition(() -> records, (number, entry) -> {
+                JsonNode holder = entry.hasNonNull("value")
+                        ? entry
+                        : entry.path("headers").path(0);
                 ByteBuffer value = ByteBuffer.wrap(
-                        Base64.getDecoder().decode(entry.path("value").asText("")));
+                        Base64.getDecoder().decode(holder.path("value").asText("")));
                 Read read = Payload.read(
                         number,
                         Role.QUARANTINE.at(site),
@@ -153,6 +152,16 @@ final class Operator {
     void fault(Fault fault) {
         faults.add(fault);
         saveTimeline();
+    }
+
+    /** Notes the time that something takes as disturbed. */
+    void during(String what, Runnable disturbance) {
+        long startUs = Clock.nowUs();
+        try {
+            disturbance.run();
+        } finally {
+            fault(new Fault(what, startUs, Clock.nowUs(), 0));
+        }
     }
 
     void problem(String problem) {
@@ -204,6 +213,15 @@ final class Operator {
             return Objects.requireNonNull(latest.get()).path("pending").isEmpty();
         });
         return Objects.requireNonNull(latest.get());
+    }
+
+    private Map<Integer, Set<Long>> aborted(JsonNode report) {
+        Map<Integer, Set<Long>> aborted = new HashMap<>();
+        eachPartition(
+                report.path("aborted_transactions"),
+                (number, entry) -> aborted.computeIfAbsent(number, n -> new HashSet<>())
+                        .add(entry.required("first_offset").asLong()));
+        return aborted;
     }
 
     private Map<Integer, Suffix> suffixes(JsonNode entries) {

@@ -4,17 +4,20 @@ import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Load;
 import io.twinlog.lab.drill.load.Topics;
 import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Moment;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
-import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,10 +28,16 @@ final class Scenario {
 
     private static final long PROBES_AHEAD_MS = 1_000;
 
+    /** The last moments of a flip come after its command has returned. */
+    private static final Duration MOMENT_LIMIT = Duration.ofSeconds(60);
+
     private final Layout layout;
     private final Bootstraps addresses;
     private final Operator operator;
+    private final Sandbox sandbox;
     private final Faults faults;
+    private final Disasters disasters;
+    private final Set<Site> imagedWithSuffix = EnumSet.noneOf(Site.class);
     private final Load load;
     private final Consumer<String> narrator;
     private Optional<Step> regionLostBy = Optional.empty();
@@ -37,18 +46,32 @@ final class Scenario {
             Layout layout,
             Bootstraps addresses,
             Operator operator,
-            Faults faults,
+            Sandbox sandbox,
             Load load,
+            long seed,
             Consumer<String> narrator) {
         this.layout = layout;
         this.addresses = addresses;
         this.operator = operator;
-        this.faults = faults;
+        this.sandbox = sandbox;
+        this.faults = new Faults(sandbox, layout, addresses, seed);
+        this.disasters = new Disasters(sandbox, layout, addresses, operator::fault, seed);
         this.load = load;
         this.narrator = narrator;
     }
 
-    void play(Step step) {
+    /** Plays the profile's steps, and calls back after each flip. */
+    void play(Runnable flipped) {
+        running().forEach(this::saveDiskImage);
+        for (Step step : layout.profile().steps()) {
+            play(step);
+            if (step == Step.SWITCHOVER || step == Step.REJOIN) {
+                flipped.run();
+            }
+        }
+    }
+
+    private void play(Step step) {
         if (step != Step.REJOIN && regionLostBy.isEmpty()) {
             operator.awaitPromotable();
         }
@@ -57,7 +80,7 @@ final class Scenario {
         switch (step) {
             case REJOIN -> rejoin();
             case FAULT -> cause(faults.draw(running()), running());
-            case UNCLEAN_ELECTION -> electUncleanly();
+            case UNCLEAN_ELECTION, UNCLEAN_ELECTIONS -> electUncleanly(step);
             default -> flip(step);
         }
         load.awaitAllAtWork(CLIENTS_LIMIT);
@@ -75,9 +98,10 @@ final class Scenario {
                             "Cutting " + from + " off from the other sites, but not from its clients.";
                         case FAILOVER_LAGGING ->
                             "Holding some brokers of " + from.other() + " back, then killing " + from + ".";
+                        case FAILOVER_UNCLEAN -> "Making " + from + " elect replicas that are behind, then killing it.";
                         default -> "Killing every node of " + from + ", with transactions open.";
                     });
-            during("the loss of " + from, () -> faults.loseRegion(step, from));
+            operator.during("the loss of " + from, () -> disasters.loseRegion(step, from));
             regionLostBy = Optional.of(step);
         }
         narrator.accept("twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
@@ -93,7 +117,10 @@ final class Scenario {
         Site site = operator.writer().other();
         Faults.sleep(layout.profile().awayS() * 1_000L);
         narrator.accept("Bringing " + site + " back. It must refuse writes by itself.");
-        during("the return of " + site, () -> faults.restoreRegion(regionLostBy.orElseThrow(), site));
+        operator.during("the return of " + site, () -> disasters.restoreRegion(regionLostBy.orElseThrow(), site));
+        if (imagedWithSuffix.add(site)) {
+            saveDiskImage(site);
+        }
         regionLostBy = Optional.empty();
         narrator.accept("twinlog rejoin, on " + site);
         Rejoin rejoin = amidFault(Step.REJOIN, operator::rejoin);
@@ -107,32 +134,57 @@ final class Scenario {
         operator.exportQuarantines();
     }
 
-    private void electUncleanly() {
+    private void saveDiskImage(Site site) {
+        if (faults.needsDiskImages()) {
+            operator.during("a pause to copy a disk of " + site, () -> faults.saveDiskImage(site));
+        }
+    }
+
+    private void electUncleanly(Step step) {
         Site writer = operator.writer();
-        narrator.accept("Making " + writer + " elect replicas that are behind.");
-        long startUs = Clock.nowUs();
-        long electedUs = faults.electUncleanly(writer);
-        Topics.awaitInSync(layout, addresses, writer);
-        operator.fault(new Fault("an unclean election on " + writer, startUs, Clock.nowUs(), electedUs));
+        if (step == Step.UNCLEAN_ELECTION) {
+            narrator.accept("Making " + writer + " elect replicas that are behind.");
+            disasters.electUncleanly(writer);
+        } else {
+            narrator.accept("Making " + writer + " elect replicas that are behind, twice, with the standby cut off.");
+            disasters.electUncleanlyTwice(writer);
+        }
     }
 
     private <T> T amidFault(Step step, Supplier<T> command) {
         if (!layout.profile().faultsInFlips()) {
             return command.get();
         }
-        List<Site> running =
-                regionLostBy.isEmpty() ? running() : List.of(operator.writer().other());
-        long delayMs = faults.drawDelayMs(step);
-        Faults.Plan plan = faults.draw(running);
+        Site from = operator.writer();
+        List<Site> running = regionLostBy.isEmpty() ? running() : List.of(from.other());
+        if (faults.nextLosesData()) {
+            running.forEach(site -> Topics.awaitInSync(layout, addresses, site));
+        }
+        Moment moment = faults.drawMoment(step);
+        Faults.Plan drawn = faults.draw(running);
+        boolean wakes = step == Step.FAILOVER_SILENT && disasters.drawEarlyWaking();
+        String what = "%s%s, at %s of the %s".formatted(drawn.what(), wakes ? " and wake " + from : "", moment, step);
+        Cue cue = new Cue(
+                moment,
+                running.stream()
+                        .flatMap(site -> sandbox.cluster(site.toString()).brokers().stream())
+                        .map(Node::output)
+                        .toList());
         CompletableFuture<Void> fault = CompletableFuture.runAsync(
-                () -> cause(plan, running),
-                CompletableFuture.delayedExecutor(
-                        delayMs, TimeUnit.MILLISECONDS, task -> new Thread(task, "fault").start()));
+                () -> {
+                    cue.await();
+                    if (wakes) {
+                        disasters.wake(from);
+                    }
+                    cause(new Faults.Plan(what, drawn.action()), running);
+                },
+                task -> new Thread(task, "fault").start());
         try {
             return command.get();
         } finally {
+            cue.giveUpIn(MOMENT_LIMIT);
             fault.exceptionally(error -> {
-                        operator.problem("Recovering from '" + plan.what() + "' failed: " + error.getMessage());
+                        operator.problem("The fault '" + what + "' or its repair failed: " + error.getMessage());
                         return null;
                     })
                     .join();
@@ -142,19 +194,11 @@ final class Scenario {
     /** The next fault waits for full replication, since Kafka itself survives only one lost replica. */
     private void cause(Faults.Plan plan, List<Site> running) {
         narrator.accept("Fault: " + plan.what() + ".");
-        during(plan.what(), () -> {
+        operator.during(plan.what(), () -> {
             plan.action().run();
             running.forEach(site -> Topics.awaitInSync(layout, addresses, site));
+            running.forEach(site -> Topics.electPreferred(addresses, site));
         });
-    }
-
-    private void during(String what, Runnable fault) {
-        long startUs = Clock.nowUs();
-        try {
-            fault.run();
-        } finally {
-            operator.fault(new Fault(what, startUs, Clock.nowUs(), 0));
-        }
     }
 
     private List<Site> running() {

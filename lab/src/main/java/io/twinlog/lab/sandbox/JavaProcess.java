@@ -2,11 +2,13 @@ package io.twinlog.lab.sandbox;
 
 import io.twinlog.core.Refusal;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -33,6 +35,10 @@ record JavaProcess(String name, Path dir, int port) {
 
     /** Starts the process without waiting for it to serve, and returns its pid. */
     long launch(List<String> arguments, boolean detached) {
+        return launch(arguments, Map.of(), detached);
+    }
+
+    long launch(List<String> arguments, Map<String, String> environment, boolean detached) {
         List<String> command = new ArrayList<>();
         if (detached && Files.isExecutable(SETSID)) {
             command.add(SETSID.toString());
@@ -44,6 +50,7 @@ record JavaProcess(String name, Path dir, int port) {
                 .directory(dir.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(output().toFile()));
+        builder.environment().putAll(environment);
         long pid = Disk.io(builder::start).pid();
         Disk.write(dir.resolve("pid"), pid + "\n");
         Await.within(EXEC_GRACE, this::isRunning);
@@ -95,6 +102,21 @@ record JavaProcess(String name, Path dir, int port) {
             }
         }
         return running;
+    }
+
+    /** A limit of one byte on the size of files fails writes as a full disk does, and needs no privileges. */
+    void forbidWrites() {
+        handle().ifPresent(process -> tool("prlimit", "--fsize=1", "--pid=" + process.pid()));
+    }
+
+    /** Runs a tool that must succeed, and returns what it printed. */
+    static String tool(String... command) {
+        Process process = Disk.io(new ProcessBuilder(command).redirectErrorStream(true)::start);
+        String output = new String(Disk.io(process.getInputStream()::readAllBytes), StandardCharsets.UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new Refusal(command[0] + " failed: " + output.strip());
+        }
+        return output;
     }
 
     /** A dying process gives up its sockets and file locks after it has lost its command line. */

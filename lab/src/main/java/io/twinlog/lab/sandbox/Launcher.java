@@ -5,6 +5,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.relay.Relay;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +121,34 @@ final class Launcher {
         }
         arguments.addAll(options.jvmOptions);
         arguments.addAll(kafka(node, "kafka.Kafka", kafkaSettings(node).toString()));
-        return node.process().launch(arguments, options.detached);
+        return node.process().launch(arguments, environment(node), options.detached);
+    }
+
+    private Map<String, String> environment(Node node) {
+        if (options.libfaketime.isEmpty()) {
+            return Map.of();
+        }
+        return Map.of(
+                "LD_PRELOAD",
+                options.libfaketime,
+                "FAKETIME_TIMESTAMP_FILE",
+                clockFile(node).toString(),
+                "FAKETIME_CACHE_DURATION",
+                "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC",
+                "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX",
+                "0",
+                "NO_FAKE_STAT",
+                "1");
+    }
+
+    static void shiftClock(Node node, Duration offset) {
+        Disk.write(clockFile(node), "%+d%n".formatted(offset.toSeconds()));
+    }
+
+    private static Path clockFile(Node node) {
+        return Path.of(node.dir(), "clock-offset");
     }
 
     void launchRelay(JavaProcess relay) {

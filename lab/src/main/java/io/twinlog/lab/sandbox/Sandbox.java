@@ -256,6 +256,37 @@ public final class Sandbox implements AutoCloseable {
                 .forEach(logDir -> Disk.deleteTree(Path.of(logDir)));
     }
 
+    /** Makes every write to a file fail for the target's processes, their own logs included, until they end. Needs Linux. */
+    public void fillDisk(String target) {
+        processes.of(target).forEach(JavaProcess::forbidWrites);
+    }
+
+    /** Keeps an image of one node's disks as a crash would leave them, without the folders whose names start so. */
+    public void saveDisk(String node, String leftOut) {
+        pause(node);
+        try {
+            processes.nodes(node).forEach(one -> DiskImage.save(one, leftOut));
+        } finally {
+            resume(node);
+        }
+    }
+
+    /** Kills one node and puts back its saved image. It comes back with {@link #start}. */
+    public void restoreDisk(String node) {
+        wipe(node);
+        processes.nodes(node).forEach(DiskImage::restore);
+    }
+
+    /** Sets the wall clocks of the target's nodes off by this much. Needs {@link SandboxOptions#libfaketime}. */
+    public void shiftClock(String target, Duration offset) {
+        processes.nodes(target).forEach(node -> Launcher.shiftClock(node, offset));
+    }
+
+    /** What one running node uses. This collects its garbage. Needs Linux and a JDK. */
+    public Usage usage(Node node) {
+        return Usage.of(node, pid(node.name()).orElseThrow());
+    }
+
     /** Starts one more broker, with no partitions, and waits until it serves. */
     public Node addBroker(String cluster) {
         Node broker = processes.addBroker(cluster(cluster));

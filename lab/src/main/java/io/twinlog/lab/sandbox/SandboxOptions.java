@@ -3,6 +3,7 @@ package io.twinlog.lab.sandbox;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import io.twinlog.core.Refusal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class SandboxOptions {
     int logDirs = 1;
     int internalPartitions = 6;
     String heap = "768m";
+    String libfaketime = "";
     boolean link = true;
     boolean agent = true;
     boolean sameNodeIds;
@@ -108,6 +110,15 @@ public final class SandboxOptions {
     /** TLS, logins and ACLs everywhere; see {@link Security}. */
     public SandboxOptions secured() {
         secured = true;
+        return this;
+    }
+
+    /** Loads libfaketime from this file into every Kafka node, so that their wall clocks can be shifted. */
+    public SandboxOptions libfaketime(String library) {
+        if (!library.isEmpty() && !Files.isRegularFile(Path.of(library))) {
+            throw new Refusal(library + " is not a file; give the path of libfaketimeMT.so.1.");
+        }
+        libfaketime = library;
         return this;
     }
 

@@ -24,18 +24,23 @@ public final class Checker {
     public static Verdict check(Layout layout, Timeline timeline, Recording recording, List<Path> nodeLogs)
             throws IOException {
         Findings findings = new Findings();
-        Excuses excuses = new Excuses(timeline);
-        Evidence evidence = new Evidence(layout, timeline, excuses, recording.general(), findings);
+
+        Evidence evidence = Evidence.of(layout, timeline, recording.general(), findings);
         FlipTimes flipTimes = new FlipTimes(evidence);
         SteadyFigures steady = new SteadyFigures(evidence);
+        TransactionCheck transactions = new TransactionCheck(evidence);
+        CompactionCheck compaction = new CompactionCheck(evidence, transactions);
         List<Check> checks = List.of(
                 new WriteCheck(evidence),
                 new CopyCheck(evidence),
                 new CutCheck(evidence),
                 new OneWriterCheck(evidence),
                 new GroupCheck(evidence),
-                new TransactionCheck(evidence),
+                transactions,
+                new AbortCheck(evidence),
+                compaction,
                 new PipelineCheck(evidence),
+                new ExpiryCheck(evidence),
                 flipTimes,
                 steady);
         LongAdder unread = new LongAdder();
@@ -56,7 +61,6 @@ public final class Checker {
         }
         timeline.problems().forEach(problem -> findings.add(Rule.STEPS_DONE, problem));
         evidence.general(Failed.class)
-                .filter(failure -> !excuses.tornNear(failure.atUs()))
                 .forEach(failure -> findings.add(
                         Rule.NO_FATAL_ERROR,
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
@@ -66,6 +70,7 @@ public final class Checker {
         List<FlipFigures> flips = flipTimes.figures();
         Map<String, Number> figures = flipFigures(timeline, flips);
         steady.addTo(figures);
+        compaction.addTo(figures);
         return new Verdict(findings.violations(), figures, flips);
     }
 

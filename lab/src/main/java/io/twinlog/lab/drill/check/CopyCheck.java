@@ -62,6 +62,11 @@ record CopyCheck(Evidence evidence) implements Check {
                                 .filter(read -> !original.holds(read)
                                         && !partition.afterFinalReading(read.offset(), read.atUs())))
                 .mapToLong(Read::offset)
+                // Each replica compacts by itself, so there only two different records at one offset count.
+                .filter(offset -> !partition.expired(offset)
+                        && (!partition.compacted
+                                || (original.at(offset).isPresent()
+                                        && copy.at(offset).isPresent())))
                 .min()
                 .ifPresent(offset -> partition.report(
                         Rule.COPIES_EQUAL,
@@ -74,7 +79,8 @@ record CopyCheck(Evidence evidence) implements Check {
         Excuses excuses = evidence.excuses();
         for (Read read : reads) {
             if (expected.holds(read)
-                    || excuses.tornNear(read.atUs())
+                    || partition.tears.discarded(read)
+                    || partition.cleaned(read.offset())
                     || partition.afterFinalReading(read.offset(), read.atUs())) {
                 continue;
             }
@@ -82,12 +88,11 @@ record CopyCheck(Evidence evidence) implements Check {
                 // The transaction check decides whether the lost region had committed it.
                 continue;
             }
-            if (excuses.failoversSeenBy(read)
-                    .noneMatch(flip -> Excuses.pastCut(flip, partition.number, read.offset()))) {
+            if (excuses.failoversSeenBy(read).allMatch(flip -> read.offset() < partition.sharedBelow(flip))) {
                 boolean suffix = partition
                         .sendOf(read)
                         .filter(Sent::acknowledged)
-                        .flatMap(excuses::cutOff)
+                        .flatMap(partition::cutOff)
                         .filter(flip -> read.atUs() > flip.endUs())
                         .isPresent();
                 partition.report(

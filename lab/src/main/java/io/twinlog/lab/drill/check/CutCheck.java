@@ -9,6 +9,7 @@ import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,6 +21,9 @@ record CutCheck(Evidence evidence) implements Check {
         for (Site site : Site.values()) {
             partition.readsOf(Role.QUARANTINE.at(site)).forEach(read -> requireTruncated(partition, read));
         }
+        if (evidence.timeline().bothRunning()) {
+            Arrays.stream(Site.values()).forEach(site -> requireDiscardedSaved(partition, site));
+        }
         for (Flip flip : evidence.timeline().flips()) {
             Long cut = flip.cuts().get(partition.number);
             if (cut == null) {
@@ -27,6 +31,12 @@ record CutCheck(Evidence evidence) implements Check {
                 continue;
             }
             requireExact(partition, flip, cut);
+            Suffix dropped = flip.dropped().getOrDefault(partition.number, new Suffix(cut, cut));
+            if (dropped.end() > dropped.start() && !partition.transactional) {
+                partition.report(
+                        Rule.PLAIN_RECORDS_KEPT,
+                        flip.describe() + " dropped " + dropped + ", although no transaction writes here");
+            }
             if (flip.failover()) {
                 evidence.excuses().rejoinAfter(flip).ifPresent(rejoin -> requireSaved(partition, flip, cut, rejoin));
             }
@@ -50,7 +60,8 @@ record CutCheck(Evidence evidence) implements Check {
                 return;
             }
             if (i < first && sent.sentUs() > flip.endUs()) {
-                if (!evidence.excuses().torn(flip.startUs(), sent.doneUs())) {
+                if (partition.tears.lowest(flip.startUs(), sent.doneUs()).orElse(cut)
+                        > records.get(i).offset()) {
                     partition.report(
                             Rule.CUT_REPORTED_EXACTLY, reported + describe(sent) + " is newer and lies below it");
                 }
@@ -59,6 +70,7 @@ record CutCheck(Evidence evidence) implements Check {
         }
         if (first > 0
                 && first < records.size()
+                && partition.tears.lowest(flip.startUs(), Long.MAX_VALUE).orElse(cut) >= cut
                 && records.get(first - 1).leaderEpoch() >= records.get(first).leaderEpoch()) {
             partition.report(
                     Rule.CUT_REPORTED_EXACTLY,
@@ -67,11 +79,10 @@ record CutCheck(Evidence evidence) implements Check {
     }
 
     private void requireSaved(PartitionHistory partition, Flip flip, long cut, Rejoin rejoin) {
-        Excuses excuses = evidence.excuses();
         Suffix suffix = rejoin.suffixes().getOrDefault(partition.number, new Suffix(cut, cut));
         Suffix dropped = flip.dropped().getOrDefault(partition.number, new Suffix(cut, cut));
         String reported = "the rejoin after " + flip.describe() + " reported " + suffix + " for the cut at " + cut;
-        if (suffix.start() != cut && suffix.end() > suffix.start() && !excuses.tornNear(flip.startUs())) {
+        if (suffix.end() > suffix.start() && (suffix.start() > cut || suffix.start() < partition.sharedBelow(flip))) {
             partition.report(Rule.SUFFIX_REPORTED, reported);
         }
         Set<Place> savedByOld = exported(partition, flip.from());
@@ -79,8 +90,10 @@ record CutCheck(Evidence evidence) implements Check {
         for (Sent sent : partition.sent.values()) {
             if (!sent.acknowledged()
                     || partition.log.holds(sent)
-                    || excuses.torn(sent.sentUs(), sent.doneUs())
-                    || excuses.cutOff(sent).filter(flip::equals).isEmpty()) {
+                    || partition.tears.discarded(sent)
+                    || partition.cutOff(sent).filter(flip::equals).isEmpty()
+                    // The new writer may have taken this one, and cleaned it away since.
+                    || (partition.cleaned(sent.offset()) && sent.doneUs() > flip.startUs())) {
                 continue;
             }
             Place place = new Place(sent.offset(), sent.id());
@@ -91,12 +104,33 @@ record CutCheck(Evidence evidence) implements Check {
                         Rule.SUFFIX_QUARANTINED,
                         describe(sent) + " was lost and is not in the export of " + flip.from());
             }
-            if (dropped.contains(sent.offset()) && !savedByNew.contains(place)) {
+            if (dropped.contains(sent.offset()) && partition.sharedBelow(flip) == cut && !savedByNew.contains(place)) {
                 partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(sent) + " was cut off and is not in the export of " + flip.to());
             }
         }
+    }
+
+    /** What a standby had served and then dropped, to follow the writer's unclean election, may have been the last copy. */
+    private void requireDiscardedSaved(PartitionHistory partition, Site site) {
+        if (partition.tears.unseen()) {
+            return;
+        }
+        Set<Place> saved = exported(partition, site);
+        partition.readsOf(Role.WATCHER.at(site)).stream()
+                .filter(read ->
+                        partition.tears.discarded(read) && evidence.excuses().writerAt(read.atUs()) != site)
+                .filter(read -> !partition.log.holds(read) && !partition.cleaned(read.offset()))
+                .filter(read -> partition
+                        .sendOf(read)
+                        .filter(partition.tears::discarded)
+                        .isPresent())
+                .filter(read -> !saved.contains(new Place(read.offset(), read.id())))
+                .forEach(read -> partition.report(
+                        Rule.SUFFIX_QUARANTINED,
+                        describe(read) + ", which an unclean election discarded, but it is not in the export of "
+                                + site));
     }
 
     private record Place(long offset, long id) {}
@@ -115,8 +149,8 @@ record CutCheck(Evidence evidence) implements Check {
             partition.report(Rule.SUFFIX_QUARANTINED, describe(exported) + ", which nobody sent there");
         } else if (partition.log.holds(sent)
                 && excuses.failoversDuring(sent.sentUs(), sent.doneUs())
-                        .noneMatch(flip -> Excuses.pastCut(flip, partition.number, exported.offset()))
-                && !excuses.torn(sent.sentUs(), sent.doneUs())) {
+                        .allMatch(flip -> exported.offset() < partition.sharedBelow(flip))
+                && !partition.tears.attempted(sent, exported.offset())) {
             partition.report(Rule.SUFFIX_QUARANTINED, describe(exported) + ", which was never truncated");
         }
     }

@@ -5,7 +5,6 @@ import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Read;
-import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
@@ -16,12 +15,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The only reasons for which the promises let something be lost: a failover, past its cut, and the
- * writer's own unclean election. Every allowance that the checker makes is here.
+ * What a failover lets be lost, and when the drill was undisturbed. The checker's only other allowances are in {@link Tears}.
  */
 final class Excuses {
     /** How long a reader may go on handing out records that it had already fetched. */
-    private static final long BUFFERED_US = 10 * SECOND_US;
+    static final long BUFFERED_US = 10 * SECOND_US;
 
     /** Without faults, a commit this old has been mirrored: ten times the target. */
     private static final long MIRRORED_US = 5 * SECOND_US;
@@ -29,8 +27,8 @@ final class Excuses {
     /** How long clients may take to get over a fault once it is repaired. */
     private static final long RECOVERY_US = 5 * SECOND_US;
 
-    /** Readers that trail the log by this much also feel an unclean election. */
-    private static final long TEAR_US = 15 * SECOND_US;
+    /** A member may take its session timeout, and a request's, to find that it has lost its partitions. */
+    private static final long SESSION_US = 60 * SECOND_US;
 
     /** A stretch of time, both ends included. */
     record Span(long startUs, long endUs) {
@@ -63,13 +61,6 @@ final class Excuses {
         }
     }
 
-    /** The failover that may have cut off a record which was acknowledged at this offset. */
-    Optional<Flip> cutOff(Sent sent) {
-        return failoversDuring(sent.sentUs(), sent.doneUs())
-                .filter(flip -> pastCut(flip, sent.partition(), sent.offset()))
-                .findFirst();
-    }
-
     /** The failovers whose old writer could have served something between these times. */
     Stream<Flip> failoversDuring(long fromUs, long untilUs) {
         return timeline.flips().stream()
@@ -98,24 +89,12 @@ final class Excuses {
                         : commit.sentUs() < flip.endUs() && commit.doneUs() > mirroredUntilUs(flip));
     }
 
-    /** Whether an unclean election of the writer may have torn what happened between these times. */
-    boolean torn(long fromUs, long untilUs) {
-        return timeline.faults().stream()
-                .anyMatch(f -> f.unclean() && new Span(f.startUs(), f.endUs()).overlaps(fromUs, untilUs));
-    }
-
-    /**
-     * Whether the replica that was elected uncleanly may have held an earlier, unanswered attempt at this record.
-     * Only one that was in flight around the replica's stop can be there.
-     */
-    boolean earlierAttemptElected(Sent sent) {
-        return timeline.faults().stream()
-                .anyMatch(f -> f.unclean() && sent.sentUs() < f.electedUs() && sent.doneUs() > f.startUs());
-    }
-
-    /** As {@link #torn}, for something that a reader did, which comes a while after the write. */
-    boolean tornNear(long atUs) {
-        return torn(atUs - TEAR_US, atUs + MIRRORED_US);
+    /** Whether a fault or a failover may have cost a group's member its partitions by now. */
+    boolean troubled(long atUs) {
+        return Stream.concat(
+                        timeline.faults().stream().map(f -> new Span(f.startUs(), f.endUs())),
+                        timeline.flips().stream().filter(Flip::failover).map(f -> new Span(f.startUs(), f.endUs())))
+                .anyMatch(span -> span.overlaps(atUs - SESSION_US, atUs));
     }
 
     boolean calm(long fromUs, long untilUs) {
@@ -163,7 +142,7 @@ final class Excuses {
     }
 
     /** The earliest time at which the cluster that this flip deposed could have been writing. */
-    private long reignStartUs(Flip flip) {
+    long reignStartUs(Flip flip) {
         return timeline.flips().stream()
                 .mapToLong(Flip::startUs)
                 .filter(us -> us < flip.startUs())
@@ -175,7 +154,8 @@ final class Excuses {
         return rejoinAfter(flip).map(Rejoin::endUs).orElse(Long.MAX_VALUE);
     }
 
-    private long mirroredUntilUs(Flip flip) {
+    /** What happened before this time had crossed when the failover came. */
+    long mirroredUntilUs(Flip flip) {
         return disturbances.stream()
                         .filter(span -> span.overlaps(flip.startUs(), flip.startUs()))
                         .mapToLong(Span::startUs)

@@ -61,7 +61,9 @@ final class FlipTimes implements Check {
         long previousUs = flip.startUs();
         for (Sent sent : acknowledged) {
             boolean kept = partition.log.holds(sent);
-            if (!kept && evidence.excuses().cutOff(sent).filter(flip::equals).isPresent()) {
+            if (!kept
+                    && !partition.cleaned(sent.offset())
+                    && partition.cutOff(sent).filter(flip::equals).isPresent()) {
                 tally.lost.increment();
             }
             if (Client.ownerOf(sent.id()).role() == Role.DIRECT_PRODUCER

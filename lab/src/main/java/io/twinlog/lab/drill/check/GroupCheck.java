@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 
 import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Read;
@@ -42,15 +43,11 @@ final class GroupCheck implements Check {
         for (Read read : partition.readsOf(group)) {
             if (partition.visible.holds(read)) {
                 int index = partition.visible.indexFrom(read.offset());
-                if (index > next && !torn(partition, expected.get(next))) {
-                    partition.report(
-                            Rule.NO_RECORD_SKIPPED,
-                            describe(read) + " without having read the " + (index - next) + " records from offset "
-                                    + expected.get(next).offset() + " ("
-                                    + partition.visible.describe(
-                                            expected.get(next).offset()) + ")");
+                if (index > next) {
+                    explainSkip(partition, read, expected.subList(next, index));
                 } else if (index < next && read.offset() <= previousOffset) {
                     requireUncommitted(partition, read);
+                    requireCause(partition, read);
                 }
                 next = Math.max(next, index + 1);
             }
@@ -64,11 +61,46 @@ final class GroupCheck implements Check {
         }
     }
 
-    private boolean torn(PartitionHistory partition, Read record) {
-        return partition
-                .sendOf(record)
-                .filter(sent -> evidence.excuses().tornNear(sent.doneUs()))
+    private void explainSkip(PartitionHistory partition, Read read, List<Read> passed) {
+        List<Read> skipped = passed.stream()
+                .filter(record -> !partition.torn(record.transaction())
+                        && partition
+                                .sendOf(record)
+                                .filter(sent -> partition.tears.reused(sent, record.offset()))
+                                .isEmpty())
+                .toList();
+        if (skipped.isEmpty()) {
+            return;
+        }
+        long first = skipped.get(0).offset();
+        boolean expired = partition
+                .sendOf(skipped.get(skipped.size() - 1))
+                .filter(sent -> ExpiryCheck.oldEnough(evidence, sent, read.atUs()))
                 .isPresent();
+        partition.report(
+                expired ? Rule.READ_BEFORE_EXPIRY : Rule.NO_RECORD_SKIPPED,
+                describe(read) + " without having read the " + skipped.size() + " records from offset " + first + " ("
+                        + partition.visible.describe(first) + ")"
+                        + (expired ? ", which were all older than the retention by then" : ""));
+    }
+
+    /** A group that does not validate its offset starts from the beginning once told that it is outside the log. */
+    private static boolean startedOver(PartitionHistory partition, Committed commit, Read read) {
+        return partition.resets.stream()
+                .anyMatch(reset -> reset.reader().equals(read.reader())
+                        && reset.offset() == commit.offset()
+                        && reset.atUs() < read.atUs());
+    }
+
+    /** A switchover by itself leaves a running member its partitions, and its place in them. */
+    private void requireCause(PartitionHistory partition, Read read) {
+        Client group = read.reader();
+        if (group.role() == Role.GROUP
+                && group.groupStyle() != Client.GroupStyle.RESUMING
+                && !evidence.excuses().troubled(read.atUs())) {
+            partition.report(
+                    Rule.MEMBERS_KEEP_PLACE, describe(read) + " again, with no fault or failover in the minute before");
+        }
     }
 
     /** The group went back: it may go no further than its last commit that must have been kept. */
@@ -76,9 +108,10 @@ final class GroupCheck implements Check {
         Excuses excuses = evidence.excuses();
         partition.commits.getOrDefault(read.reader(), List.of()).stream()
                 .filter(commit -> commit.doneUs() < read.atUs())
-                .filter(commit -> commit.offset() <= read.offset() || !excuses.commitUndone(commit, read))
+                .filter(commit -> commit.offset() <= read.offset()
+                        || !(excuses.commitUndone(commit, read) || partition.tears.undone(commit, read)))
                 .max(Comparator.comparingLong(Committed::sentUs))
-                .filter(commit -> commit.offset() > read.offset() && !excuses.tornNear(read.atUs()))
+                .filter(commit -> commit.offset() > read.offset() && !startedOver(partition, commit, read))
                 .ifPresent(commit -> partition.report(
                         Rule.NO_REREAD_BELOW_COMMIT,
                         describe(read) + " again, although its commit of " + commit.offset() + " was acknowledged "

@@ -6,6 +6,7 @@ import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
  * write again.
  */
 final class OneWriterCheck implements Check {
+    private static final long LEASE_US = 4 * Clock.SECOND_US;
+
     private final Evidence evidence;
     private final Queue<Sent> accepted = new ConcurrentLinkedQueue<>();
 
@@ -49,7 +52,12 @@ final class OneWriterCheck implements Check {
     @Override
     public void conclude() {
         List<Flip> flips = evidence.timeline().flips();
-        forbid(Site.WEST, 0, flips.isEmpty() ? Long.MAX_VALUE : flips.get(0).startUs(), "before any flip");
+        forbid(
+                Rule.ONE_WRITER,
+                Site.WEST,
+                0,
+                flips.isEmpty() ? Long.MAX_VALUE : flips.get(0).startUs(),
+                "before any flip");
         for (Flip flip : flips) {
             long nextUs = evidence.excuses().nextFlipUs(flip);
             OptionalLong openedUs = acceptedBy(flip.to())
@@ -61,7 +69,16 @@ final class OneWriterCheck implements Check {
                         .add(Rule.CLIENTS_RESUME, "no direct write was acknowledged after " + flip.describe());
             }
             long sinceUs = Math.min(flip.endUs(), openedUs.orElse(Long.MAX_VALUE));
+            if (flip.step() == Step.FAILOVER_ISOLATED || flip.step() == Step.FAILOVER_SILENT) {
+                forbid(
+                        Rule.LEASE_ENDS,
+                        flip.from(),
+                        flip.startUs() + LEASE_US,
+                        nextUs,
+                        "over 4 s after it was cut off");
+            }
             forbid(
+                    Rule.ONE_WRITER,
                     flip.from(),
                     sinceUs,
                     nextUs,
@@ -69,14 +86,14 @@ final class OneWriterCheck implements Check {
         }
     }
 
-    private void forbid(Site site, long fromUs, long untilUs, String why) {
+    private void forbid(Rule rule, Site site, long fromUs, long untilUs, String why) {
         acceptedBy(site)
                 .filter(sent -> sent.sentUs() > fromUs && sent.doneUs() < untilUs)
                 // A request that timed out may still be on its way when the cluster next becomes the writer.
                 .filter(sent -> sent.acknowledged() || untilUs - sent.doneUs() > 10 * Clock.SECOND_US)
                 .forEach(sent -> evidence.findings()
                         .add(
-                                Rule.ONE_WRITER,
+                                rule,
                                 evidence.layout().name(sent.partition()) + ": " + describe(sent) + " was accepted by "
                                         + site + " " + why));
     }

@@ -6,9 +6,14 @@ import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event;
 import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Keyed;
+import io.twinlog.lab.drill.record.Event.Made;
+import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
+import io.twinlog.lab.drill.record.Timeline.Flip;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,10 +25,15 @@ import java.util.Optional;
 final class PartitionHistory {
     final int number;
     final boolean transactional;
+    final boolean compacted;
+    final Tears tears;
     final Map<Long, Sent> sent = new LinkedHashMap<>();
     final Map<Client, List<Read>> reads = new HashMap<>();
     final Map<Client, List<Committed>> commits = new HashMap<>();
     final Map<Client, Stopped> stops = new HashMap<>();
+    final List<Keyed> keys = new ArrayList<>();
+    final List<Made> made = new ArrayList<>();
+    final List<OutOfRange> resets = new ArrayList<>();
 
     /** The final log, with aborted records. */
     final Log log;
@@ -32,11 +42,14 @@ final class PartitionHistory {
     final Log visible;
 
     private final Evidence evidence;
+    private final Map<Long, Long> sharedBelow = new HashMap<>();
 
     PartitionHistory(Evidence evidence, int number, List<Event> events) {
         this.evidence = evidence;
         this.number = number;
         this.transactional = evidence.layout().transactional(evidence.layout().topicOf(number));
+        this.compacted = evidence.layout().compacted(evidence.layout().topicOf(number));
+        this.tears = new Tears(evidence.timeline(), number, compacted);
         for (Event event : events) {
             if (event instanceof Sent e) {
                 sent.put(e.id(), e);
@@ -46,6 +59,12 @@ final class PartitionHistory {
                 commits.computeIfAbsent(e.group(), c -> new ArrayList<>()).add(e);
             } else if (event instanceof Stopped e) {
                 stops.put(e.reader(), e);
+            } else if (event instanceof Keyed e) {
+                keys.add(e);
+            } else if (event instanceof Made e) {
+                made.add(e);
+            } else if (event instanceof OutOfRange e) {
+                resets.add(e);
             }
         }
         Site writer = evidence.timeline().lastWriter();
@@ -76,6 +95,50 @@ final class PartitionHistory {
                 .filter(read -> other.holds(read)
                         || evidence.excuses().failoversSeenBy(read).findAny().isEmpty())
                 .toList());
+    }
+
+    /** Whether retention took this offset before a watcher got to it, so that its recording says nothing of it. */
+    boolean expired(long offset) {
+        return !resets.isEmpty()
+                && evidence.layout().profile().shortRetention()
+                && resets.stream().anyMatch(reset -> reset.expired(offset));
+    }
+
+    /** Whether the final log's lack of anything at this offset proves nothing. */
+    boolean cleaned(long offset) {
+        return expired(offset) || (compacted && log.at(offset).isEmpty());
+    }
+
+    /** Whether an unclean election tore this transaction here. */
+    boolean torn(long transaction) {
+        Ended end = evidence.ended().get(transaction);
+        return end != null && tears.torn(end);
+    }
+
+    /** Where the old writer's log and the new one's parted: the cut, or lower after an election that the standby never heard of. */
+    long sharedBelow(Flip flip) {
+        return sharedBelow.computeIfAbsent(flip.startUs(), key -> {
+            long cut = flip.cuts().getOrDefault(number, 0L);
+            Excuses excuses = evidence.excuses();
+            long sinceUs = Math.max(excuses.reignStartUs(flip), excuses.mirroredUntilUs(flip));
+            return Math.min(
+                    cut,
+                    tears.unheard(
+                                    sinceUs,
+                                    flip,
+                                    electedUs -> log.records().subList(0, log.indexFrom(cut)).stream()
+                                            .flatMap(read -> sendOf(read).stream())
+                                            .noneMatch(kept -> kept.sentUs() > electedUs))
+                            .orElse(cut));
+        });
+    }
+
+    /** The failover that may have cut off a record which was acknowledged at this offset. */
+    Optional<Flip> cutOff(Sent record) {
+        return evidence.excuses()
+                .failoversDuring(record.sentUs(), record.doneUs())
+                .filter(flip -> record.offset() >= sharedBelow(flip))
+                .findFirst();
     }
 
     List<Read> readsOf(Client reader) {

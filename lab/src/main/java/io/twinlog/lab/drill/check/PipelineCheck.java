@@ -3,18 +3,15 @@ package io.twinlog.lab.drill.check;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
-import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
-import io.twinlog.lab.drill.record.Timeline.Fault;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** P5: the read-process-write pipeline makes one result of each surviving input, and no other. */
 final class PipelineCheck implements Check {
@@ -22,7 +19,15 @@ final class PipelineCheck implements Check {
     private final Map<Long, Sent> inputs = new ConcurrentHashMap<>();
     private final Queue<Result> results = new ConcurrentLinkedQueue<>();
 
-    private record Result(long source, long offset, long transaction, long sentUs) {}
+    /** Inputs that may rightly have no result, and those that may have two. */
+    private final Set<Long> mayLack = ConcurrentHashMap.newKeySet();
+
+    private final Set<Long> mayRepeat = ConcurrentHashMap.newKeySet();
+
+    /** Inputs that the pipeline may have read, although the final log lacks them. */
+    private final Set<Long> vanished = ConcurrentHashMap.newKeySet();
+
+    private record Result(long source, long offset, long sentUs) {}
 
     PipelineCheck(Evidence evidence) {
         this.evidence = evidence;
@@ -32,33 +37,53 @@ final class PipelineCheck implements Check {
     public void examine(PartitionHistory partition) {
         int topic = evidence.layout().topicOf(partition.number);
         if (topic == Layout.INPUT_TOPIC) {
-            partition
-                    .log
-                    .records()
-                    .forEach(read -> partition.sendOf(read).ifPresent(sent -> inputs.put(read.id(), sent)));
+            examineInputs(partition);
         } else if (topic == Layout.OUTPUT_TOPIC) {
-            partition.visible.records().stream()
-                    .filter(read -> read.source() != 0)
-                    .forEach(read -> partition
-                            .sendOf(read)
-                            .ifPresent(sent -> results.add(
-                                    new Result(read.source(), read.offset(), read.transaction(), sent.sentUs()))));
+            examineResults(partition);
         }
+    }
+
+    private void examineInputs(PartitionHistory partition) {
+        Tears tears = partition.tears;
+        for (Read read : partition.log.records()) {
+            partition.sendOf(read).ifPresent(sent -> {
+                inputs.put(read.id(), sent);
+                if (tears.reused(sent, read.offset())) {
+                    mayLack.add(read.id());
+                }
+                if (tears.resent(sent, read.offset())) {
+                    mayRepeat.add(read.id());
+                }
+            });
+        }
+        partition.sent.values().stream()
+                .filter(sent -> partition.expired(sent.offset())
+                        || (sent.acknowledged() ? tears.discarded(sent) : tears.resent(sent, Long.MAX_VALUE)))
+                .forEach(sent -> vanished.add(sent.id()));
+    }
+
+    private void examineResults(PartitionHistory partition) {
+        Set<Long> expired = partition.sent.values().stream()
+                .filter(sent -> partition.expired(sent.offset()))
+                .map(Sent::transaction)
+                .collect(Collectors.toSet());
+        partition.made.stream()
+                .filter(made -> partition.torn(made.transaction()) || expired.contains(made.transaction()))
+                .forEach(made -> mayLack.add(made.source()));
+        partition.visible.records().stream()
+                .filter(read -> read.source() != 0 && !partition.torn(read.transaction()))
+                .forEach(read -> partition
+                        .sendOf(read)
+                        .ifPresent(sent -> results.add(new Result(read.source(), read.offset(), sent.sentUs()))));
     }
 
     @Override
     public void conclude() {
-        Excuses excuses = evidence.excuses();
         Map<Long, List<Result>> bySource = results.stream().collect(Collectors.groupingBy(Result::source));
-        Predicate<Sent> backlog = evidence.timeline().faults().stream()
-                .filter(Fault::unclean)
-                .map(this::backlogAt)
-                .reduce(input -> false, Predicate::or);
         inputs.forEach((id, input) -> {
             List<Result> made = bySource.getOrDefault(id, List.of());
-            boolean wrong = made.size() > 1
-                    || (made.isEmpty() && input.doneUs() <= evidence.timeline().endUs());
-            if (wrong && !excuses.tornNear(input.doneUs()) && !backlog.test(input)) {
+            if (made.size() > (mayRepeat.contains(id) ? 2 : 1)
+                    || (made.isEmpty() && input.doneUs() <= evidence.timeline().endUs() && !mayLack.contains(id))) {
                 evidence.findings()
                         .add(
                                 Rule.PIPELINE_EXACTLY_ONCE,
@@ -68,7 +93,7 @@ final class PipelineCheck implements Check {
             }
         });
         for (Result result : results) {
-            if (!inputs.containsKey(result.source()) && !excuses.tornNear(result.sentUs())) {
+            if (!inputs.containsKey(result.source()) && !vanished.contains(result.source())) {
                 evidence.findings()
                         .add(
                                 Rule.PIPELINE_EXACTLY_ONCE,
@@ -77,19 +102,5 @@ final class PipelineCheck implements Check {
                                         + Client.describe(result.source()) + " did not");
             }
         }
-    }
-
-    /** The inputs that a slow pipeline had yet to finish when an unclean election began to tear its results. */
-    private Predicate<Sent> backlogAt(Fault fault) {
-        Set<Long> finished = evidence.general(Ended.class)
-                .filter(end -> end.doneUs() + Clock.SECOND_US < fault.startUs())
-                .map(Ended::transaction)
-                .collect(Collectors.toSet());
-        Map<Integer, Long> reached = results.stream()
-                .filter(result -> finished.contains(result.transaction()))
-                .flatMap(result -> Stream.ofNullable(inputs.get(result.source())))
-                .collect(Collectors.toMap(Sent::partition, Sent::offset, Math::max));
-        return input ->
-                input.doneUs() < fault.startUs() && input.offset() > reached.getOrDefault(input.partition(), -1L);
     }
 }

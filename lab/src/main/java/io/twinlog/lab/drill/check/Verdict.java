@@ -1,11 +1,21 @@
 package io.twinlog.lab.drill.check;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The checker's answer.
  *
  * @param figures the worst value of each figure that the run had occasion to measure
  */
-public record Verdict(List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips) {}
+public record Verdict(List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips) {
+    /** With the violations and figures of a further check. */
+    public Verdict and(Verdict more) {
+        Map<String, Number> all = new LinkedHashMap<>(figures);
+        all.putAll(more.figures);
+        return new Verdict(
+                Stream.concat(violations.stream(), more.violations.stream()).toList(), all, flips);
+    }
+}

@@ -27,9 +27,7 @@ record WriteCheck(Evidence evidence) implements Check {
                         describe(sent) + " is at offsets " + twin.offset() + " and " + read.offset());
             } else if (sent.acknowledged() && Client.ownerOf(read.id()).role() != Role.DIRECT_PRODUCER) {
                 Read before = latest.put(Client.ownerOf(read.id()), read);
-                if (before != null
-                        && before.id() > read.id()
-                        && !evidence.excuses().torn(sent.sentUs(), sent.doneUs())) {
+                if (before != null && before.id() > read.id() && !partition.tears.resent(sent, read.offset())) {
                     partition.report(
                             Rule.PRODUCER_ORDER_KEPT,
                             describe(sent) + " comes after " + Client.describe(before.id()) + " at offset "
@@ -47,16 +45,19 @@ record WriteCheck(Evidence evidence) implements Check {
     }
 
     private void explainMissing(PartitionHistory partition, Sent sent, Optional<Read> elsewhere) {
-        Excuses excuses = evidence.excuses();
+
         if (elsewhere.isPresent()) {
             // Kafka acknowledges a retry that it only knows to be old without giving an offset.
-            if (sent.offset() >= 0 && !excuses.earlierAttemptElected(sent)) {
-                Rule rule = excuses.cutOff(sent).isPresent() ? Rule.SUFFIX_STAYS_GONE : Rule.ACKNOWLEDGED_RECORD_KEPT;
+            if (sent.offset() >= 0
+                    && !partition.tears.attempted(sent, elsewhere.get().offset())) {
+                Rule rule = partition.cutOff(sent).isPresent() ? Rule.SUFFIX_STAYS_GONE : Rule.ACKNOWLEDGED_RECORD_KEPT;
                 partition.report(
                         rule,
                         describe(sent) + " is at offset " + elsewhere.get().offset() + " instead");
             }
-        } else if (excuses.cutOff(sent).isEmpty() && !excuses.torn(sent.sentUs(), sent.doneUs())) {
+        } else if (partition.cutOff(sent).isEmpty()
+                && !partition.tears.discarded(sent)
+                && !partition.cleaned(sent.offset())) {
             boolean givenAnOlderRecordsOffset = partition
                     .log
                     .at(sent.offset())

@@ -2,14 +2,24 @@ package io.twinlog.lab.drill.load;
 
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Stopped;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 
 /** A stock consumer of one cluster's own copy: a watcher during the run, or a scanner after it. */
 final class DirectReader extends Worker {
+    /** The cluster may be away for as long as the drill likes. */
+    private static final Duration LOOKUP_LIMIT = Duration.ofMinutes(10);
+
     private final List<TopicPartition> partitions;
 
     DirectReader(Stage stage, Client client, int[] topics) {
@@ -28,6 +38,8 @@ final class DirectReader extends Worker {
                 Map.of(
                         "isolation.level",
                         committed ? "read_committed" : "read_uncommitted",
+                        "auto.offset.reset",
+                        "none",
                         "max.poll.records",
                         10_000,
                         "receive.buffer.bytes",
@@ -35,15 +47,34 @@ final class DirectReader extends Worker {
                         "request.timeout.ms",
                         5_000))) {
             consumer.assign(partitions);
+            partitions.forEach(partition -> consumer.seek(partition, 0));
             ready = true;
             Drain drain = new Drain(stage.layout, consumer, stage.finalEnds);
             while (!drain.over()) {
-                drain.poll().forEach(record -> stage.events.accept(stage.read(client, record)));
+                try {
+                    drain.poll().forEach(record -> stage.events.accept(stage.read(client, record)));
+                } catch (OffsetOutOfRangeException e) {
+                    reposition(consumer, e);
+                }
             }
             for (TopicPartition partition : partitions) {
                 stage.events.accept(new Stopped(
                         stage.layout.number(partition), client, drain.position(partition), drain.end(partition)));
             }
         }
+    }
+
+    /** Does what Kafka's own reset would, and notes what retention took before this reader got to it. */
+    private void reposition(KafkaConsumer<byte[], byte[]> consumer, OffsetOutOfRangeException error) {
+        Map<TopicPartition, Long> lost = new HashMap<>(error.offsetOutOfRangePartitions());
+        if (error instanceof LogTruncationException truncation) {
+            truncation.divergentOffsets().forEach(consumer::seek);
+            lost.keySet().removeAll(truncation.divergentOffsets().keySet());
+        }
+        consumer.beginningOffsets(lost.keySet(), LOOKUP_LIMIT).forEach((partition, start) -> {
+            stage.events.accept(new OutOfRange(
+                    stage.layout.number(partition), client, lost.getOrDefault(partition, 0L), start, Clock.nowUs()));
+            consumer.seek(partition, start);
+        });
     }
 }

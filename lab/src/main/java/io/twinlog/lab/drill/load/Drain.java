@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -52,7 +53,7 @@ final class Drain {
     long position(TopicPartition partition) {
         try {
             return consumer.position(partition, Duration.ofMillis(100));
-        } catch (TimeoutException e) {
+        } catch (TimeoutException | OffsetOutOfRangeException e) {
             return -1;
         }
     }

@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.load;
 import io.twinlog.lab.drill.load.LightGroup.Cursor;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event.OutOfRange;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -124,10 +125,7 @@ final class LightGroups extends Worker {
             wire.refresh();
             cursor.retryUs = Clock.nowUs() + Wire.BACKOFF_US;
             if (error == Errors.OFFSET_OUT_OF_RANGE) {
-                stage.failed(
-                        cursor.group,
-                        new IllegalStateException(
-                                "offset " + cursor.offset + " of " + cursor.partition + " is out of range"));
+                stage.events.accept(new OutOfRange(cursor.number, cursor.group, cursor.offset, -1, Clock.nowUs()));
                 cursor.offset = Math.max(0, answer.logStartOffset());
             }
             return;

@@ -7,6 +7,7 @@ import io.twinlog.lab.drill.record.Event.Read;
 import java.nio.ByteBuffer;
 import java.util.Random;
 import java.util.SplittableRandom;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * can so tell that any byte changed. The filler is random, so sizes are also bytes on the wire.
  */
 public final class Payload {
+    /** A tombstone has no value, so this header holds what its value would. */
+    static final String TOMBSTONE_HEADER = "drill";
+
     static final int HEADER_BYTES = 3 * Long.BYTES;
     static final int LARGEST_BYTES = 900_000;
     private static final int POOL_BYTES = 1 << 24;
@@ -47,6 +51,11 @@ public final class Payload {
             }
         }
         return new Read(partition, reader, offset, leaderEpoch, 0, 0, 0, nowUs);
+    }
+
+    /** A record's value, or what stands for it in a tombstone. */
+    public static @Nullable ByteBuffer within(@Nullable ByteBuffer value, Header[] headers) {
+        return value != null || headers.length == 0 ? value : ByteBuffer.wrap(headers[0].value());
     }
 
     private static ByteBuffer filler(long id, int bytes) {

@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.load;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.record.Event.Made;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -57,11 +58,10 @@ final class Pipeline extends TransactionalWorker {
             ConsumerRecords<byte[], byte[]> inputs,
             long transaction) {
         for (var input : inputs) {
-            add(
-                    producer,
-                    Layout.OUTPUT_TOPIC * stage.layout.width() + input.partition(),
-                    transaction,
-                    stage.read(client, input).id());
+            int partition = Layout.OUTPUT_TOPIC * stage.layout.width() + input.partition();
+            long source = stage.read(client, input).id();
+            stage.events.accept(new Made(partition, transaction, source));
+            add(producer, partition, transaction, source);
         }
         retryTimeouts(() -> producer.sendOffsetsToTransaction(inputs.nextOffsets(), consumer.groupMetadata()));
     }

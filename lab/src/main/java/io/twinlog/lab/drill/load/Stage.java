@@ -81,7 +81,9 @@ final class Stage {
                 reader,
                 record.offset(),
                 record.leaderEpoch().orElse(-1),
-                record.value() == null ? null : ByteBuffer.wrap(record.value()));
+                Payload.within(
+                        record.value() == null ? null : ByteBuffer.wrap(record.value()),
+                        record.headers().toArray()));
     }
 
     void failed(Client client, Throwable error) {

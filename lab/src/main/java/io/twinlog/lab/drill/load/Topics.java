@@ -13,9 +13,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -32,6 +35,19 @@ public final class Topics {
     private static final int SHORT_SEGMENT_BYTES = 8 << 20;
     private static final Duration LIMIT = Duration.ofMinutes(5);
 
+    /** Kafka needs tombstones and markers to outlast a replica's absence from its cluster, so they stay a minute. */
+    private static final Map<String, String> COMPACTED = Map.of(
+            "min.insync.replicas",
+            "2",
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "4000",
+            "min.cleanable.dirty.ratio",
+            "0.01",
+            "delete.retention.ms",
+            "60000");
+
     private Topics() {}
 
     /** Creates the topics on east and waits until both clusters have all their replicas in sync. */
@@ -41,8 +57,9 @@ public final class Topics {
             settings.put("retention.ms", String.valueOf(layout.profile().retentionS() * 1_000L));
             settings.put("segment.bytes", String.valueOf(SHORT_SEGMENT_BYTES));
         }
-        List<NewTopic> topics = layout.topicNames().stream()
-                .map(name -> new NewTopic(name, layout.width(), REPLICAS).configs(settings))
+        List<NewTopic> topics = IntStream.range(0, layout.profile().topics())
+                .mapToObj(topic -> new NewTopic(layout.topicName(topic), layout.width(), REPLICAS)
+                        .configs(layout.compacted(topic) ? COMPACTED : settings))
                 .toList();
         try (Admin admin = Admin.create(addresses.settingsFor(addresses.east()))) {
             int step = Math.max(1, PARTITIONS_A_REQUEST / layout.width());
@@ -101,6 +118,50 @@ public final class Topics {
                         () -> "The controller refused the unclean election; see its log.");
             }
         }
+    }
+
+    /** Lets the replicas that came back lead again, so that clients see what they hold. */
+    public static void electPreferred(Bootstraps addresses, Site site) {
+        try (Admin admin = Admin.create(addresses.settingsFor(addresses.direct(site)))) {
+            Await.until(
+                    LIMIT,
+                    () -> answer(admin.electLeaders(ElectionType.PREFERRED, null)
+                                    .partitions())
+                            .isPresent(),
+                    () -> "The controller of " + site + " refused to elect the preferred leaders; see its log.");
+        }
+    }
+
+    /** The node ID of a cluster's active controller, once it is another than the given one. */
+    public static int activeController(Bootstraps addresses, Site site, int otherThan) {
+        try (Admin admin = Admin.create(addresses.settingsFor(addresses.direct(site)))) {
+            AtomicInteger active = new AtomicInteger(otherThan);
+            Await.until(
+                    LIMIT,
+                    () -> {
+                        answer(admin.describeMetadataQuorum().quorumInfo())
+                                .ifPresent(quorum -> active.set(quorum.leaderId()));
+                        return active.get() != otherThan;
+                    },
+                    () -> site + " has no active controller; see its controllers' logs.");
+            return active.get();
+        }
+    }
+
+    /** The committed offsets of the drill's groups on one cluster, by group and partition. */
+    public static Map<String, Long> groupOffsets(Layout layout, Bootstraps addresses, Site site) {
+        Map<String, ListConsumerGroupOffsetsSpec> groups = Stream.concat(
+                        layout.groups().stream().map(layout::kafkaName),
+                        Stream.of(layout.profile().prefix() + "-pipeline"))
+                .collect(Collectors.toMap(name -> name, name -> new ListConsumerGroupOffsetsSpec()));
+        Map<String, Long> offsets = new HashMap<>();
+        try (Admin admin = Admin.create(addresses.settingsFor(addresses.direct(site)))) {
+            answer(admin.listConsumerGroupOffsets(groups).all())
+                    .orElseThrow(() -> new Refusal(site + " did not give its groups' offsets; see its brokers' logs."))
+                    .forEach((group, all) -> all.forEach(
+                            (partition, offset) -> offsets.put(group + " on " + partition, offset.offset())));
+        }
+        return offsets;
     }
 
     /** Each partition's end on the writer, by partition number. */

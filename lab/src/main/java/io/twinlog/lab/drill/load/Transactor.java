@@ -24,11 +24,15 @@ final class Transactor extends TransactionalWorker {
         var producer = connect();
         try {
             awaitMetadata(producer, Arrays.stream(topics));
+            awaitMetadata(producer, Arrays.stream(stage.layout.compactedTopics()));
             ready = true;
             while (stage.producing) {
                 transact(producer, random.nextInt(10) != 0, transaction -> {
                     for (int legs = random.nextInt(1, MOST_LEGS); legs > 0; legs--) {
                         add(producer, anyPartition(), transaction, 0);
+                    }
+                    for (int topic : stage.layout.compactedTopics()) {
+                        add(producer, partitionOf(topic), transaction, 0);
                     }
                     TimeUnit.MILLISECONDS.sleep(
                             random.nextInt(2 * stage.layout.profile().transactionMs() + 1));
@@ -41,6 +45,10 @@ final class Transactor extends TransactionalWorker {
     }
 
     private int anyPartition() {
-        return topics[random.nextInt(topics.length)] * stage.layout.width() + random.nextInt(stage.layout.width());
+        return partitionOf(topics[random.nextInt(topics.length)]);
+    }
+
+    private int partitionOf(int topic) {
+        return topic * stage.layout.width() + random.nextInt(stage.layout.width());
     }
 }

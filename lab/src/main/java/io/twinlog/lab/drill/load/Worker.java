@@ -2,8 +2,10 @@ package io.twinlog.lab.drill.load;
 
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event.Keyed;
 import io.twinlog.lab.drill.record.Event.Sent;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.Producer;
@@ -16,6 +18,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 abstract class Worker implements Runnable {
     static final int SMALL_BYTES = 64;
     static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
+
+    private static final int KEY_LIFE_S = 25;
 
     final Stage stage;
     final Client client;
@@ -66,29 +70,44 @@ abstract class Worker implements Runnable {
     /** Sends a record and records its answer. */
     final void send(Producer<byte[], byte[]> producer, Draft draft) {
         long id = client.id(++records);
+
+        producer.send(record(id, draft), (metadata, error) -> {
+            long offset = error == null ? metadata.offset() : -1;
+            stage.events.accept(new Sent(
+                    draft.partition(),
+                    id,
+                    draft.transaction(),
+                    draft.bytes(),
+                    error == null,
+                    offset,
+                    draft.dueUs(),
+                    Clock.nowUs()));
+            // A direct producer expects refusals, and a transaction's errors are judged at its end.
+            if (error != null
+                    && !(error instanceof TimeoutException)
+                    && draft.transaction() == 0
+                    && client.site().isEmpty()) {
+                stage.failed(client, error);
+            }
+        });
+    }
+
+    private ProducerRecord<byte[], byte[]> record(long id, Draft draft) {
         TopicPartition to = stage.layout.name(draft.partition());
         byte[] value = Payload.of(id, draft.transaction(), draft.source(), draft.bytes());
-        producer.send(
-                new ProducerRecord<>(to.topic(), to.partition(), Traffic.keyBytes(draft.key()), value),
-                (metadata, error) -> {
-                    long offset = error == null ? metadata.offset() : -1;
-                    stage.events.accept(new Sent(
-                            draft.partition(),
-                            id,
-                            draft.transaction(),
-                            draft.bytes(),
-                            error == null,
-                            offset,
-                            draft.dueUs(),
-                            Clock.nowUs()));
-                    // A direct producer expects refusals, and a transaction's errors are judged at its end.
-                    if (error != null
-                            && !(error instanceof TimeoutException)
-                            && draft.transaction() == 0
-                            && client.site().isEmpty()) {
-                        stage.failed(client, error);
-                    }
-                });
+        if (!stage.layout.compacted(stage.layout.topicOf(draft.partition()))) {
+            return new ProducerRecord<>(to.topic(), to.partition(), Traffic.keyBytes(draft.key()), value);
+        }
+        // Keys go out of use, or later writes would cover up whatever went wrong with them.
+        SplittableRandom random = new SplittableRandom(~id);
+        int key = (int) (draft.dueUs() / Clock.SECOND_US) + random.nextInt(KEY_LIFE_S);
+        boolean tombstone = random.nextInt(4) == 0;
+        stage.events.accept(new Keyed(draft.partition(), id, key, tombstone));
+        var record = new ProducerRecord<>(to.topic(), to.partition(), Traffic.keyBytes(key), tombstone ? null : value);
+        if (tombstone) {
+            record.headers().add(Payload.TOMBSTONE_HEADER, value);
+        }
+        return record;
     }
 
     final void awaitMetadata(Producer<byte[], byte[]> producer, IntStream topics) {

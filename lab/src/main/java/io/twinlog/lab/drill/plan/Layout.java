@@ -19,24 +19,28 @@ public final class Layout {
     public static final int INPUT_TOPIC = 1;
     public static final int OUTPUT_TOPIC = 2;
     static final int FEWEST_TOPICS = 6;
-    private static final int FIRST_LEDGER = 3;
+    /** Where a profile has no compacted topic, this is its first ledger. */
+    private static final int COMPACTED_TOPIC = 3;
+
     private static final int PARTITIONS_A_LIGHT_GROUP = 4;
 
     private final Profile profile;
+    private final int firstLedger;
     private final int firstPlain;
     private final List<String> names = new ArrayList<>();
     private final Map<String, Integer> numbers = new HashMap<>();
 
     public Layout(Profile profile) {
         this.profile = profile;
-        this.firstPlain = FIRST_LEDGER + Math.max(2, profile.topics() / 5);
+        this.firstLedger = COMPACTED_TOPIC + (profile.compacted() ? 1 : 0);
+        this.firstPlain = firstLedger + Math.max(2, profile.topics() / 5);
         for (int topic = 0; topic < profile.topics(); topic++) {
             String kind =
                     switch (topic) {
                         case DIRECT_TOPIC -> "direct";
                         case INPUT_TOPIC -> "input";
                         case OUTPUT_TOPIC -> "output";
-                        default -> (topic < firstPlain ? "ledger-" : "plain-") + topic;
+                        default -> compacted(topic) ? "compacted" : (topic < firstPlain ? "ledger-" : "plain-") + topic;
                     };
             names.add(profile.prefix() + "-" + kind);
             numbers.put(names.get(topic), topic);
@@ -88,8 +92,16 @@ public final class Layout {
         return topic >= OUTPUT_TOPIC && topic < firstPlain;
     }
 
+    public boolean compacted(int topic) {
+        return profile.compacted() && topic == COMPACTED_TOPIC;
+    }
+
+    public int[] compactedTopics() {
+        return IntStream.range(COMPACTED_TOPIC, firstLedger).toArray();
+    }
+
     public int[] ledgerTopics() {
-        return IntStream.range(FIRST_LEDGER, firstPlain).toArray();
+        return IntStream.range(firstLedger, firstPlain).toArray();
     }
 
     public int[] plainTopics() {
@@ -98,7 +110,7 @@ public final class Layout {
 
     /** A group on a ledger also reads a plain topic, so open transactions do not time its flip. */
     public int[] topicsOfGroup(int group) {
-        int topic = FIRST_LEDGER + group % (profile.topics() - FIRST_LEDGER);
+        int topic = firstLedger + group % (profile.topics() - firstLedger);
         return transactional(topic)
                 ? new int[] {topic, firstPlain + group % (profile.topics() - firstPlain)}
                 : new int[] {topic};

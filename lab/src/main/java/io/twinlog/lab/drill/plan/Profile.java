@@ -9,6 +9,8 @@ import java.util.Map;
  *
  * @param producers idempotent producers, of which {@code stockProducers} are stock clients
  * @param openTransactions further stock producers, each of which always has a transaction open
+ * @param faultKinds those to draw from, or none for all that the sandbox allows
+ * @param faultMoments those to draw from, or none for all
  * @param retentionS zero to keep every record, and scan both clusters at the end
  */
 public record Profile(
@@ -37,6 +39,11 @@ public record Profile(
         int awayS,
         List<Step> steps,
         boolean faultsInFlips,
+        List<FaultKind> faultKinds,
+        List<Moment> faultMoments,
+        String libfaketime,
+        boolean compacted,
+        boolean watchGrowth,
         boolean shortTimeouts,
         List<String> jvmOptions,
         Map<String, String> kafkaSettings,
@@ -57,6 +64,13 @@ public record Profile(
                 meanBytes >= 200 && meanBytes <= 40_000,
                 "rate_mb_s and records_per_s must give records of 200 to 40,000 bytes");
         require(prefix.matches("[a-z0-9][a-z0-9-]*"), "prefix may hold only letters, digits and hyphens");
+        require(
+                !compacted || (retentionS == 0 && topics > Layout.FEWEST_TOPICS),
+                "compacted needs retention_s = 0 and a seventh topic");
+        require(
+                controllers >= 3 || !faultKinds.contains(FaultKind.WIPE_CONTROLLER),
+                "wipe-controller needs three controllers");
+        require(!libfaketime.isEmpty() || !faultKinds.contains(FaultKind.JUMP_CLOCK), "jump-clock needs libfaketime");
         boolean away = false;
         for (Step step : steps) {
             require(

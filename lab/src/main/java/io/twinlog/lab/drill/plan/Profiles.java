@@ -10,17 +10,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads profiles: lines of {@code key = value} that change the profile named by {@code base}. */
 public final class Profiles {
-    public static final List<String> NAMES =
-            List.of("smoke", "demo", "chaos", "chaos-small", "chaos-short", "torn", "wide", "kestrel-local", "kestrel");
+    public static final List<String> NAMES = List.of(
+            "smoke",
+            "demo",
+            "chaos",
+            "chaos-small",
+            "chaos-short",
+            "fifty-flips",
+            "torn",
+            "wide",
+            "kestrel-local",
+            "kestrel");
     private static final String DEFAULT = "smoke";
     private static final String BASE = "base";
     private static final String KAFKA = "kafka.";
@@ -28,17 +40,25 @@ public final class Profiles {
 
     private final Map<String, String> values;
 
-    private Profiles(Map<String, String> values) {
+    private final SplittableRandom random;
+
+    private Profiles(Map<String, String> values, long seed) {
         this.values = values;
+        this.random = new SplittableRandom(~seed);
     }
 
     public static Profile load(String nameOrFile) {
+        return load(nameOrFile, 0);
+    }
+
+    /** The seed chooses among steps that are written as {@code one|other}. */
+    public static Profile load(String nameOrFile, long seed) {
         String name = nameOrFile.strip().toLowerCase(Locale.ROOT);
         if (NAMES.contains(name)) {
-            return new Profiles(builtIn(name)).build();
+            return new Profiles(builtIn(name), seed).build();
         }
         try {
-            return parse(new String(Files.readAllBytes(Path.of(nameOrFile)), StandardCharsets.UTF_8));
+            return parse(new String(Files.readAllBytes(Path.of(nameOrFile)), StandardCharsets.UTF_8), seed);
         } catch (IOException e) {
             throw new Refusal("'%s' is neither a readable file nor a profile; did you mean '%s'?"
                     .formatted(nameOrFile, Spelling.nearest(name, NAMES)));
@@ -46,9 +66,13 @@ public final class Profiles {
     }
 
     public static Profile parse(String text) {
+        return parse(text, 0);
+    }
+
+    private static Profile parse(String text, long seed) {
         Map<String, String> lines = lines(text);
         lines.putIfAbsent(BASE, DEFAULT);
-        return new Profiles(withBase(lines)).build();
+        return new Profiles(withBase(lines), seed).build();
     }
 
     private static Map<String, String> builtIn(String name) {
@@ -102,8 +126,12 @@ public final class Profiles {
     }
 
     public static Step step(String name) {
-        List<String> names = Arrays.stream(Step.values()).map(Step::toString).toList();
-        return Step.values()[names.indexOf(choose("step", name.replace('_', '-'), names))];
+        return constant("step", name, Step.values());
+    }
+
+    private static <E> E constant(String what, String name, E[] all) {
+        List<String> names = Arrays.stream(all).map(String::valueOf).toList();
+        return all[names.indexOf(choose(what, name.replace('_', '-'), names))];
     }
 
     private Profile build() {
@@ -131,17 +159,38 @@ public final class Profiles {
                 number("steady_s"),
                 number("settle_s"),
                 number("away_s"),
-                Arrays.stream(word("steps").split("[,\\s]+"))
-                        .filter(name -> !name.isEmpty())
-                        .map(Profiles::step)
-                        .toList(),
+                steps(),
                 flag("faults_in_flips"),
+                words("fault_kinds")
+                        .map(name -> constant("fault kind", name, FaultKind.values()))
+                        .toList(),
+                words("fault_moments")
+                        .map(name -> constant("fault moment", name, Moment.values()))
+                        .toList(),
+                values.getOrDefault("libfaketime", ""),
+                flag("compacted"),
+                flag("watch_growth"),
                 flag("short_timeouts"),
                 Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
                         .filter(option -> !option.isEmpty())
                         .toList(),
                 prefixed(KAFKA),
                 prefixed(AGENT));
+    }
+
+    private List<Step> steps() {
+        return Collections.nCopies(number("rounds"), "steps").stream()
+                .flatMap(this::words)
+                .map(choices -> Arrays.stream(choices.split("\\|", -1))
+                        .map(Profiles::step)
+                        .toList())
+                .map(choices -> choices.get(random.nextInt(choices.size())))
+                .toList();
+    }
+
+    private Stream<String> words(String key) {
+        return Arrays.stream(word(key).replaceAll("\\s*\\|\\s*", "|").split("[,\\s]+"))
+                .filter(name -> !name.isEmpty());
     }
 
     private String word(String key) {

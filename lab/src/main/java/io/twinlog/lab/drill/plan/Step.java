@@ -13,12 +13,20 @@ public enum Step {
     FAILOVER_ISOLATED,
     /** Holds some standby brokers back, then kills the writer. */
     FAILOVER_LAGGING,
+    /** Makes the writer elect uncleanly, and kills it before the standby has heard of that or just after. */
+    FAILOVER_UNCLEAN,
     /** Brings the old writer back and makes it the standby. */
     REJOIN,
     /** Makes the writer elect a replica that is behind. */
     UNCLEAN_ELECTION,
+    /** Two of those back to back, while the standby is cut off. */
+    UNCLEAN_ELECTIONS,
     /** One fault drawn from the seed, then its repair. */
     FAULT;
+
+    public boolean isCommand() {
+        return this == SWITCHOVER || this == REJOIN || losesRegion();
+    }
 
     public boolean losesRegion() {
         return name().startsWith("FAILOVER");

@@ -49,6 +49,23 @@ public sealed interface Event {
         }
     }
 
+    /** The key of a record that was sent to a compacted topic. */
+    record Keyed(int partition, long id, int key, boolean tombstone) implements Event {}
+
+    /** The pipeline sent this partition a result of an input. */
+    record Made(int partition, long transaction, long source) implements Event {}
+
+    /**
+     * A reader was told that its position is outside the log.
+     *
+     * @param logStart where the log began then, or -1 if the reader did not ask
+     */
+    record OutOfRange(int partition, Client reader, long offset, long logStart, long atUs) implements Event {
+        public boolean expired(long other) {
+            return other >= offset && other < logStart;
+        }
+    }
+
     /** A group's acknowledged offset commit. */
     record Committed(int partition, Client group, long offset, long sentUs, long doneUs) implements Event {}
 

@@ -8,6 +8,9 @@ import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Event.Keyed;
+import io.twinlog.lab.drill.record.Event.Made;
+import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Refreshed;
@@ -50,6 +53,12 @@ final class EventCodec {
                     e.atUs());
         } else if (event instanceof Committed e) {
             write(out, 'C', e.partition(), e.group().code(), e.offset(), e.sentUs(), e.doneUs());
+        } else if (event instanceof Keyed e) {
+            write(out, 'K', e.partition(), e.id(), e.key(), e.tombstone() ? 1 : 0);
+        } else if (event instanceof Made e) {
+            write(out, 'D', e.partition(), e.transaction(), e.source());
+        } else if (event instanceof OutOfRange e) {
+            write(out, 'O', e.partition(), e.reader().code(), e.offset(), e.logStart(), e.atUs());
         } else if (event instanceof Stopped e) {
             write(out, 'P', e.partition(), e.reader().code(), e.position(), e.logEnd());
         } else if (event instanceof Ended e) {
@@ -84,6 +93,18 @@ final class EventCodec {
             case 'C' -> {
                 long[] f = fields(in, 5);
                 yield new Committed((int) f[0], client(f[1]), f[2], f[3], f[4]);
+            }
+            case 'K' -> {
+                long[] f = fields(in, 4);
+                yield new Keyed((int) f[0], f[1], (int) f[2], f[3] == 1);
+            }
+            case 'D' -> {
+                long[] f = fields(in, 3);
+                yield new Made((int) f[0], f[1], f[2]);
+            }
+            case 'O' -> {
+                long[] f = fields(in, 5);
+                yield new OutOfRange((int) f[0], client(f[1]), f[2], f[3], f[4]);
             }
             case 'P' -> {
                 long[] f = fields(in, 4);

@@ -5,6 +5,7 @@ import io.twinlog.lab.drill.plan.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the operator did during a drill, and what the product reported back.
@@ -45,8 +46,13 @@ public record Timeline(
         }
     }
 
-    /** An old writer's return, with the suffix that was reported for each partition that had one. */
-    public record Rejoin(Site site, long startUs, long endUs, Map<Integer, Suffix> suffixes) {}
+    /**
+     * An old writer's return, with the suffix that was reported for each partition that had one.
+     *
+     * @param undone by partition, the first offset of each transaction reported as committed here but aborted at the cut
+     */
+    public record Rejoin(
+            Site site, long startUs, long endUs, Map<Integer, Suffix> suffixes, Map<Integer, Set<Long>> undone) {}
 
     /** The offsets from {@code start} up to, but without, {@code end}. */
     public record Suffix(long start, long end) {
@@ -59,10 +65,33 @@ public record Timeline(
      * A fault, from when it was caused until it was repaired.
      *
      * @param electedUs when the writer elected uncleanly, or zero
+     * @param tears by partition, what that election discarded; null if the brokers' disks were out of reach
      */
-    public record Fault(String what, long startUs, long endUs, long electedUs) {
+    public record Fault(
+            String what,
+            long startUs,
+            long endUs,
+            long electedUs,
+            @Nullable Map<Integer, Tear> tears) {
+        public Fault(String what, long startUs, long endUs, long electedUs) {
+            this(what, startUs, endUs, electedUs, null);
+        }
+
         public boolean unclean() {
             return electedUs != 0;
+        }
+    }
+
+    /**
+     * Where the logs of a partition's replicas differed when the one that was behind was elected.
+     *
+     * @param start the first offset that they did not share
+     * @param end the end of the longest
+     * @param transactions those with a record or their marker in between
+     */
+    public record Tear(long start, long end, Set<Long> transactions) {
+        public boolean contains(long offset) {
+            return offset >= start && offset < end;
         }
     }
 

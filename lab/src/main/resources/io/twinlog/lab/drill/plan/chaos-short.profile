@@ -7,3 +7,4 @@ groups = 24
 stock_groups = 12
 steps = switchover, failover-isolated, rejoin
 faults_in_flips = true
+compacted = true

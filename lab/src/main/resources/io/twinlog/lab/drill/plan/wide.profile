@@ -8,3 +8,4 @@ groups = 400
 steady_s = 15
 steps = switchover, switchover, failover, rejoin, switchover
 faults_in_flips = false
+compacted = false

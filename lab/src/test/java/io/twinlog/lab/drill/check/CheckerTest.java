@@ -21,14 +21,19 @@ import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
-import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
+import io.twinlog.lab.sandbox.Usage;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each test plants one wrong in an honest story and requires that the checker names it. */
@@ -183,6 +188,7 @@ class CheckerTest {
                 ? new Ended(Story.OPEN, 2, Outcome.COMMITTED, us(38), us(39), us(39))
                 : event);
         story.events.add(read(Role.COMMITTED_WATCHER.at(Site.EAST), story.stored(DEBITS, 2), 39));
+        story.undone.put(DEBITS, Set.of(2L));
         story.shortenRetention();
         assertThat(story.check().violations()).isEmpty();
 
@@ -266,33 +272,79 @@ class CheckerTest {
     }
 
     @Test
-    void anUncleanElectionExcusesOnlyWhatWasWrittenDuringIt() throws IOException {
-        story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
-        story.send(PLAIN, PRODUCER, 0, 5, 82);
-        assertThat(story.check().violations()).isEmpty();
+    void p1CatchesAFailoverThatDropsPlainRecords() throws IOException {
+        story.dropped.put(PLAIN, new Suffix(CUT, CUT + 1));
+        assertBroken(Rule.PLAIN_RECORDS_KEPT, "no transaction writes here");
+    }
 
-        story.send(PLAIN, PRODUCER, 0, 5, 79);
+    @Test
+    void p2CatchesAnIsolatedWriterThatOutlastsItsLease() throws IOException {
+        story.step = Step.FAILOVER_ISOLATED;
+        story.send(DIRECT, Role.DIRECT_PRODUCER.at(Site.EAST), 0, 4, 44.5);
+        assertBroken(Rule.LEASE_ENDS, "over 4 s");
+    }
+
+    @Test
+    void p3CatchesAMemberThatLosesItsPlaceAtASwitchover() throws IOException {
+        story.events.add(read(new Client(Role.GROUP, 0), story.stored(DEBITS, 1), 50));
+        story.assertPasses();
+        story.step = Step.SWITCHOVER;
+        assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-0");
+    }
+
+    @Test
+    void p3CatchesOffsetsThatNeverCrossed() {
+        assertThat(OffsetsCheck.judge(Map.of("a", 1L), Map.of("a", 1L)).violations())
+                .isEmpty();
+        assertThat(OffsetsCheck.judge(Map.of("a", 1L), Map.of("a", 2L, "b", 1L)).violations())
+                .extracting(Violation::count)
+                .containsExactly(2L);
+    }
+
+    @Test
+    void p5CatchesATransactionThatCommitsAcrossTheCut() throws IOException {
+        story.retell(new Ended(Story.KEPT, 2, Outcome.COMMITTED, us(20), us(46), us(46)));
+        assertBroken(Rule.OPEN_TRANSACTION_ABORTED, "transactor-0#1");
+    }
+
+    @Test
+    void p6CatchesAnUndoneCommitThatTheRejoinDoesNotList() throws IOException {
+        story.retell(new Ended(Story.OPEN, 2, Outcome.COMMITTED, us(38), us(39), us(39)));
+        story.events.add(read(Role.COMMITTED_WATCHER.at(Site.EAST), story.stored(DEBITS, 2), 39));
+        assertBroken(Rule.UNDONE_COMMIT_REPORTED, "from offset 2");
+        story.undone.put(DEBITS, Set.of(2L));
+        story.assertPasses();
+    }
+
+    @Test
+    void tellsRetentionThatOvertookTheReadersFromALoss() throws IOException {
+        story.forgetReads(PLAIN, 1, reader -> true);
+        story.shortenRetention();
         assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "is gone");
+
+        story.events.add(new OutOfRange(PLAIN, Role.WATCHER.at(Site.WEST), 1, 2, us(81)));
+        assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("read-before-expiry");
+        assertBroken(Rule.READ_BEFORE_EXPIRY, "1 expired before any reader saw them");
     }
 
     @Test
-    void anUncleanElectionMayBringBackOnlyAnAttemptFromBeforeIt() throws IOException {
-        story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
-        story.store(new Sent(PLAIN, story.send(PLAIN, PRODUCER, 0, 7, 81).id(), 0, 1, true, 5, us(81), us(81)));
-        assertThat(story.check().violations()).isEmpty();
-
-        story.store(new Sent(PLAIN, story.send(PLAIN, PRODUCER, 0, 8, 86).id(), 0, 1, true, 6, us(86), us(86)));
-        assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "at offset 6 instead");
+    void p1CatchesALogStartThatMovedBeforeItsTime() throws IOException {
+        story.forgetReads(PLAIN, 1, reader -> true);
+        story.shortenRetention();
+        story.events.add(new OutOfRange(PLAIN, Role.WATCHER.at(Site.WEST), 1, 2, us(79)));
+        assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "deleted before its time");
     }
 
     @Test
-    void anUncleanElectionExcusesThePipelinesBacklogButNotWhatItHadPassed() throws IOException {
-        story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
-        story.store(story.send(INPUT, PRODUCER, 0, 5, 52));
-        assertThat(story.check().violations()).isEmpty();
-
-        story.forgetReads(OUTPUT, 7, reader -> reader.role() == Role.COMMITTED_SCANNER);
-        assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "has 0 results");
+    void catchesAThreadThatEachFlipLeavesBehind() {
+        IntFunction<List<Violation>> leaking = each -> GrowthCheck.judge(IntStream.range(0, 50)
+                        .mapToObj(flip -> Map.of("east/101", new Usage(90_000, 100 + each * flip, 400, 30)))
+                        .toList())
+                .violations();
+        assertThat(leaking.apply(0)).isEmpty();
+        assertThat(leaking.apply(1))
+                .flatExtracting(Violation::examples)
+                .containsExactly("threads of east/101 went from 115 to 145");
     }
 
     @Test
@@ -324,9 +376,6 @@ class CheckerTest {
     }
 
     private void assertBroken(Rule rule, String naming) throws IOException {
-        assertThat(story.check().violations())
-                .filteredOn(violation -> violation.rule().equals(rule.toString()))
-                .flatExtracting(Violation::examples)
-                .anySatisfy(example -> assertThat(example).contains(naming));
+        story.assertBroken(rule, naming);
     }
 }

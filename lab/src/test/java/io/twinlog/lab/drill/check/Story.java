@@ -1,6 +1,7 @@
 package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
@@ -68,6 +69,7 @@ final class Story implements Recording {
     final List<Event> events = new ArrayList<>();
     final Map<Integer, Long> cuts = new HashMap<>();
     final Map<Integer, Set<Long>> aborted = new HashMap<>(Map.of(DEBITS, Set.of(2L), CREDITS, Set.of(2L)));
+    final Map<Integer, Set<Long>> undone = new HashMap<>();
     final Map<Integer, Suffix> suffixes = new HashMap<>();
     final Map<Integer, Suffix> dropped = new HashMap<>();
     final List<Fault> faults = new ArrayList<>();
@@ -212,12 +214,29 @@ final class Story implements Recording {
         };
     }
 
+    void assertBroken(Rule rule, String naming) throws IOException {
+        assertThat(check().violations())
+                .filteredOn(violation -> violation.rule().equals(rule.toString()))
+                .flatExtracting(Violation::examples)
+                .anySatisfy(example -> assertThat(example).contains(naming));
+    }
+
+    void assertPasses() throws IOException {
+        assertThat(check().violations()).isEmpty();
+    }
+
+    /** Changes what a transaction's producer was told. */
+    void retell(Ended told) {
+        events.replaceAll(
+                event -> event instanceof Ended end && end.transaction() == told.transaction() ? told : event);
+    }
+
     Verdict check() throws IOException {
         Timeline timeline = new Timeline(
                 0,
                 us(100),
                 List.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped)),
-                step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes)),
+                step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes, undone)),
                 faults,
                 List.of());
         return Checker.check(layout, timeline, this, List.of());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.Refusal;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,17 @@ class ProfilesTest {
         assertThat(profile.kafkaSettings()).isEqualTo(Map.of("num.io.threads", "8"));
     }
 
+    @Test
+    void theSeedChoosesAmongStepsAndRoundsRepeatThem() {
+        assertThat(LongStream.range(0, 20)
+                        .mapToObj(seed -> Profiles.load("chaos", seed).steps())
+                        .distinct())
+                .hasSize(4);
+        assertThat(Profiles.load("fifty-flips").steps())
+                .filteredOn(step -> step != Step.REJOIN)
+                .hasSize(50);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
       partitons = 60 | no key 'partitons'; did you mean 'partitions'?
@@ -38,6 +50,8 @@ class ProfilesTest {
       base = kaos | did you mean 'chaos'?
       brokers = many | 'many' for brokers
       brokers | has no value
+      fault_kinds = old-disc | did you mean 'old-disk'?
+      fault_kinds = jump-clock | needs libfaketime
       partitions = 125 | a multiple of topics
       steps = failover, switchover | needs a rejoin
       steps = rejoin | each rejoin a failover

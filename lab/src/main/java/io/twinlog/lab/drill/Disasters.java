@@ -1,0 +1,139 @@
+package io.twinlog.lab.drill;
+
+import io.twinlog.lab.drill.check.ReplicaLog;
+import io.twinlog.lab.drill.load.Bootstraps;
+import io.twinlog.lab.drill.load.Topics;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.plan.Step;
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Tear;
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What befalls a whole cluster in a drill: its loss and return, and unclean elections. */
+final class Disasters {
+    private static final long FALLING_BEHIND_MS = 3_000;
+    private static final long WRITING_MS = 2_000;
+    private static final long AWAKE_ALONE_MS = 3_000;
+    private static final long HEARING_MS = 1_500;
+
+    private final Sandbox sandbox;
+    private final Layout layout;
+    private final Bootstraps addresses;
+    private final Consumer<Fault> timeline;
+    private final SplittableRandom random;
+
+    Disasters(Sandbox sandbox, Layout layout, Bootstraps addresses, Consumer<Fault> timeline, long seed) {
+        this.sandbox = sandbox;
+        this.layout = layout;
+        this.addresses = addresses;
+        this.timeline = timeline;
+        this.random = new SplittableRandom(seed).split();
+    }
+
+    void loseRegion(Step step, Site writer) {
+        switch (step) {
+            case FAILOVER_SILENT -> sandbox.silence(writer.toString());
+            case FAILOVER_ISOLATED -> sandbox.isolate(writer.toString());
+            case FAILOVER_LAGGING -> {
+                everyThirdBroker(writer.other(), 2).forEach(broker -> sandbox.isolate(broker.name()));
+                Faults.sleep(FALLING_BEHIND_MS);
+                sandbox.kill(writer.toString());
+                sandbox.heal(writer.other().toString());
+            }
+            case FAILOVER_UNCLEAN -> {
+                electUncleanly(writer, 2, true);
+                Faults.sleep(WRITING_MS);
+                if (random.nextBoolean()) {
+                    sandbox.heal(writer.toString());
+                    Faults.sleep(random.nextLong(HEARING_MS));
+                }
+                sandbox.kill(writer.toString());
+                sandbox.heal(writer.toString());
+            }
+            default -> sandbox.kill(writer.toString());
+        }
+    }
+
+    /** Whether a frozen region wakes in the middle of the failover, rather than just before its rejoin. */
+    boolean drawEarlyWaking() {
+        return random.nextBoolean();
+    }
+
+    /** The frozen region stays cut off, so only its own clocks can tell it that it must refuse its clients. */
+    void wake(Site site) {
+        sandbox.resume(site.toString());
+    }
+
+    void restoreRegion(Step lostBy, Site site) {
+        if (lostBy == Step.FAILOVER_SILENT) {
+            wake(site);
+            Faults.sleep(AWAKE_ALONE_MS);
+        }
+        sandbox.heal(site.toString());
+        sandbox.start(site.toString());
+    }
+
+    void electUncleanly(Site writer) {
+        electUncleanly(writer, 2, false);
+    }
+
+    /** The standby has the first history, and next hears of the third. */
+    void electUncleanlyTwice(Site writer) {
+        electUncleanly(writer, 2, true);
+        electUncleanly(writer, 1, true);
+        sandbox.heal(writer.toString());
+    }
+
+    /** Lets some brokers miss writes, then makes them lead. */
+    private void electUncleanly(Site writer, int third, boolean unheard) {
+        long startUs = Clock.nowUs();
+        List<Node> behind = everyThirdBroker(writer, third);
+        List<Node> ahead = sandbox.cluster(writer.toString()).brokers().stream()
+                .filter(broker -> !behind.contains(broker))
+                .toList();
+        behind.parallelStream().forEach(broker -> sandbox.stop(broker.name()));
+        Faults.sleep(FALLING_BEHIND_MS);
+        ahead.forEach(broker -> sandbox.kill(broker.name()));
+        if (unheard) {
+            sandbox.cut(writer.toString(), writer.other().toString());
+            sandbox.cut(writer.other().toString(), writer.toString());
+        }
+        Map<Integer, Tear> tears = ReplicaLog.tears(layout, folders(behind), folders(ahead));
+        behind.forEach(broker -> sandbox.launch(broker.name()));
+        behind.forEach(broker -> sandbox.start(broker.name()));
+        Topics.electUncleanly(
+                layout,
+                addresses,
+                behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(",")),
+                behind.size());
+        long electedUs = Clock.nowUs();
+        sandbox.start(writer.toString());
+        Topics.awaitInSync(layout, addresses, writer);
+        timeline.accept(new Fault("an unclean election on " + writer, startUs, Clock.nowUs(), electedUs, tears));
+    }
+
+    static List<Path> folders(List<Node> brokers) {
+        return brokers.stream()
+                .flatMap(broker -> broker.logDirs().stream())
+                .map(Path::of)
+                .toList();
+    }
+
+    private List<Node> everyThirdBroker(Site site, int third) {
+        List<Node> brokers = sandbox.cluster(site.toString()).brokers();
+        return IntStream.range(0, brokers.size())
+                .filter(i -> i % 3 == third)
+                .mapToObj(brokers::get)
+                .toList();
+    }
+}

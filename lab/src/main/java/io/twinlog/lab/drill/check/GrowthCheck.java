@@ -1,0 +1,54 @@
+package io.twinlog.lab.drill.check;
+
+import io.twinlog.lab.sandbox.Usage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** Requires that flips leave nothing behind: no node uses much more late in the run than it did once it was warm. */
+public final class GrowthCheck {
+    private static final int PARTS = 5;
+
+    /** @param slack what may come and go by itself, beyond a tenth */
+    private record Measure(String name, ToLongFunction<Usage> of, long slack) {}
+
+    private static final List<Measure> MEASURES = List.of(
+            new Measure("heap_kb", Usage::heapKb, 4_000), new Measure("threads", Usage::threads, 4),
+            new Measure("files", Usage::files, 20), new Measure("metadata_kb", Usage::metadataKb, 4));
+
+    private GrowthCheck() {}
+
+    /** Compares the median of the last fifth of the samples with that of the second fifth. */
+    public static Verdict judge(List<Map<String, Usage>> samples) {
+        Findings findings = new Findings();
+        Map<String, Number> figures = new LinkedHashMap<>();
+        int part = samples.size() / PARTS;
+        if (part == 0) {
+            findings.add(Rule.STEPS_DONE, "growth cannot be judged from fewer than " + PARTS + " flips");
+            return new Verdict(findings.violations(), figures, List.of());
+        }
+        for (Measure measure : MEASURES) {
+            long most = Long.MIN_VALUE;
+            for (String node : samples.get(0).keySet()) {
+                long early = median(samples.subList(part, 2 * part), node, measure);
+                long late = median(samples.subList(samples.size() - part, samples.size()), node, measure);
+                most = Math.max(most, late - early);
+                if (late - early > early / 10 + measure.slack()) {
+                    findings.add(
+                            Rule.NO_GROWTH, "%s of %s went from %d to %d".formatted(measure.name(), node, early, late));
+                }
+            }
+            figures.put("growth_" + measure.name(), most);
+        }
+        return new Verdict(findings.violations(), figures, List.of());
+    }
+
+    private static long median(List<Map<String, Usage>> samples, String node, Measure measure) {
+        return samples.stream()
+                .map(sample -> sample.get(node))
+                .mapToLong(measure.of())
+                .sorted()
+                .toArray()[samples.size() / 2];
+    }
+}

@@ -1,0 +1,141 @@
+package io.twinlog.lab.drill.check;
+
+import io.twinlog.lab.drill.load.Payload;
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.record.Timeline.Tear;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+
+/** One replica's batches, from the segment files of a broker that is not running. */
+public final class ReplicaLog implements AutoCloseable {
+    final Path folder;
+    private final List<FileRecords> segments = new ArrayList<>();
+    private final List<RecordBatch> batches = new ArrayList<>();
+
+    private ReplicaLog(Path folder) {
+        this.folder = folder;
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file :
+                    files.filter(f -> f.toString().endsWith(".log")).sorted().toList()) {
+                FileRecords segment = FileRecords.open(file.toFile(), false);
+                segments.add(segment);
+                segment.batches().forEach(batches::add);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The replicas of a partition that these data directories hold. */
+    static List<ReplicaLog> of(Layout layout, int partition, List<Path> logDirs) {
+        return logDirs.stream()
+                .map(logDir -> logDir.resolve(layout.name(partition).toString()))
+                .filter(Files::isDirectory)
+                .map(ReplicaLog::new)
+                .toList();
+    }
+
+    /** What electing the replicas that are behind will discard, for each partition where that is anything. */
+    public static Map<Integer, Tear> tears(Layout layout, List<Path> behind, List<Path> ahead) {
+        Map<Integer, Tear> tears = new ConcurrentHashMap<>();
+        IntStream.range(0, layout.profile().partitions()).parallel().forEach(partition -> {
+            List<ReplicaLog> elected = of(layout, partition, behind);
+            List<ReplicaLog> all = Stream.concat(elected.stream(), of(layout, partition, ahead).stream())
+                    .toList();
+            boolean compacted = layout.compacted(layout.topicOf(partition));
+            long end = all.stream().mapToLong(ReplicaLog::end).max().orElse(0);
+            long start = elected.stream()
+                    .flatMapToLong(one -> all.stream().mapToLong(other -> one.sharedBelow(other, compacted)))
+                    .min()
+                    .orElse(end);
+            if (start < end) {
+                tears.put(
+                        partition,
+                        new Tear(
+                                start,
+                                end,
+                                all.stream()
+                                        .flatMap(log -> log.transactionsFrom(start, partition))
+                                        .collect(Collectors.toSet())));
+            }
+            all.forEach(ReplicaLog::close);
+        });
+        return tears;
+    }
+
+    long end() {
+        return batches.isEmpty() ? 0 : batches.get(batches.size() - 1).nextOffset();
+    }
+
+    /**
+     * The first offset at which two replicas differ, or else the shorter one's end. Retention may have taken more from
+     * one of them, and of compacted ones only the leader epochs can be compared.
+     */
+    long sharedBelow(ReplicaLog other, boolean compacted) {
+        int mine = 0;
+        int theirs = 0;
+        boolean met = false;
+        while (mine < batches.size() && theirs < other.batches.size()) {
+            RecordBatch a = batches.get(mine);
+            RecordBatch b = other.batches.get(theirs);
+            boolean overlap = a.baseOffset() <= b.lastOffset() && b.baseOffset() <= a.lastOffset();
+            met |= overlap;
+            boolean sameBytes = a.baseOffset() == b.baseOffset() && a.checksum() == b.checksum();
+            if ((overlap && a.partitionLeaderEpoch() != b.partitionLeaderEpoch())
+                    || (met && !compacted && !sameBytes)) {
+                return Math.min(a.baseOffset(), b.baseOffset());
+            }
+            mine += a.lastOffset() <= b.lastOffset() ? 1 : 0;
+            theirs += b.lastOffset() <= a.lastOffset() ? 1 : 0;
+        }
+        return Math.min(end(), other.end());
+    }
+
+    /** A marker names only its producer, so it counts for that producer's latest records. */
+    private Stream<Long> transactionsFrom(long offset, int partition) {
+        Map<Long, RecordBatch> open = new HashMap<>();
+        List<RecordBatch> touched = new ArrayList<>();
+        for (RecordBatch batch : batches) {
+            if (batch.isTransactional()) {
+                RecordBatch data = batch.isControlBatch() ? open.remove(batch.producerId()) : batch;
+                if (!batch.isControlBatch()) {
+                    open.put(batch.producerId(), batch);
+                }
+                if (data != null && batch.lastOffset() >= offset) {
+                    touched.add(data);
+                }
+            }
+        }
+        return touched.stream()
+                .flatMap(batch ->
+                        StreamSupport.stream(batch.spliterator(), false).limit(1))
+                .map(record -> Payload.read(
+                                partition,
+                                new Client(Role.STRANGER, 0),
+                                0,
+                                0,
+                                Payload.within(record.value(), record.headers()))
+                        .transaction());
+    }
+
+    @Override
+    public void close() {
+        segments.forEach(segment -> Utils.closeQuietly(segment.channel(), "segment"));
+    }
+}

@@ -1,0 +1,38 @@
+package io.twinlog.lab.sandbox;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Objects;
+
+/**
+ * What a node holds on to.
+ *
+ * @param heapKb of live objects
+ * @param files open descriptors, sockets included
+ * @param metadataKb the newest snapshot of the metadata log, which is its live state
+ */
+public record Usage(long heapKb, long threads, long files, long metadataKb) {
+    static Usage of(Node node, long pid) {
+        String jcmd = Path.of(JavaProcess.java()).resolveSibling("jcmd").toString();
+        // The histogram collects first, and its last word is the total of bytes.
+        String[] words = JavaProcess.tool(jcmd, String.valueOf(pid), "GC.class_histogram")
+                .strip()
+                .split("\\s+");
+        long snapshotBytes = Arrays.stream(list(Path.of(node.logDir(), "__cluster_metadata-0")))
+                .filter(file -> file.getName().endsWith(".checkpoint"))
+                .max(Comparator.naturalOrder())
+                .map(File::length)
+                .orElse(0L);
+        return new Usage(
+                Long.parseLong(words[words.length - 1]) / 1_000,
+                list(Path.of("/proc/" + pid, "task")).length,
+                list(Path.of("/proc/" + pid, "fd")).length,
+                snapshotBytes / 1_000);
+    }
+
+    private static File[] list(Path folder) {
+        return Objects.requireNonNull(folder.toFile().listFiles(), folder.toString());
+    }
+}

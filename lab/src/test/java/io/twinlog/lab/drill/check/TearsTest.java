@@ -1,0 +1,161 @@
+package io.twinlog.lab.drill.check;
+
+import static io.twinlog.lab.drill.check.Story.CREDITS;
+import static io.twinlog.lab.drill.check.Story.CUT;
+import static io.twinlog.lab.drill.check.Story.DEBITS;
+import static io.twinlog.lab.drill.check.Story.GROUP;
+import static io.twinlog.lab.drill.check.Story.INPUT;
+import static io.twinlog.lab.drill.check.Story.OUTPUT;
+import static io.twinlog.lab.drill.check.Story.PLAIN;
+import static io.twinlog.lab.drill.check.Story.PRODUCER;
+import static io.twinlog.lab.drill.check.Story.TRANSACTOR;
+import static io.twinlog.lab.drill.check.Story.read;
+import static io.twinlog.lab.drill.check.Story.us;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Made;
+import io.twinlog.lab.drill.record.Event.OutOfRange;
+import io.twinlog.lab.drill.record.Event.Outcome;
+import io.twinlog.lab.drill.record.Event.Read;
+import io.twinlog.lab.drill.record.Event.Sent;
+import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Suffix;
+import io.twinlog.lab.drill.record.Timeline.Tear;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each allowance for an unclean election, with a case on either side of its edge. West elects at second 85. */
+class TearsTest {
+    private final Story story = new Story();
+
+    private void tear(int partition, long start, long end, Long... transactions) {
+        story.faults.clear();
+        story.faults.add(new Fault(
+                "unclean", us(80), us(90), us(85), Map.of(partition, new Tear(start, end, Set.of(transactions)))));
+    }
+
+    @Test
+    void aLossIsExcusedOnlyInItsPartitionItsOffsetsAndItsTime() throws IOException {
+        story.send(PLAIN, PRODUCER, 0, 5, 82);
+        tear(PLAIN, 5, 6);
+        story.assertPasses();
+        tear(INPUT, 5, 6);
+        story.assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "is gone");
+        tear(PLAIN, 6, 9);
+        story.assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "is gone");
+        tear(PLAIN, 5, 6);
+        story.assertBroken(
+                Rule.ACKNOWLEDGED_RECORD_KEPT,
+                Client.describe(story.send(PLAIN, PRODUCER, 0, 5, 79).id()));
+        story.assertBroken(
+                Rule.ACKNOWLEDGED_RECORD_KEPT,
+                Client.describe(story.send(PLAIN, PRODUCER, 0, 5, 86).id()));
+    }
+
+    @Test
+    void withoutTheDisksOnlyTheTimeLimitsALoss() throws IOException {
+        story.faults.add(new Fault("unclean", us(80), us(90), us(85)));
+        story.send(PLAIN, PRODUCER, 0, 5, 82);
+        story.assertPasses();
+        story.send(PLAIN, PRODUCER, 0, 5, 79);
+        story.assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "is gone");
+    }
+
+    @Test
+    void onlyAnAttemptFromBeforeTheElectionMayComeBack() throws IOException {
+        tear(PLAIN, 5, 9);
+        story.store(new Sent(PLAIN, story.send(PLAIN, PRODUCER, 0, 7, 81).id(), 0, 1, true, 5, us(81), us(81)));
+        story.assertPasses();
+        story.store(new Sent(PLAIN, story.send(PLAIN, PRODUCER, 0, 8, 86).id(), 0, 1, true, 6, us(86), us(86)));
+        story.assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "at offset 6 instead");
+    }
+
+    @Test
+    void aGroupMayPassOnlyOverOffsetsThatWereUsedTwice() throws IOException {
+        IntStream.range(5, 8).forEach(offset -> story.store(story.send(PLAIN, PRODUCER, 0, offset, 86)));
+        tear(PLAIN, 5, 6);
+        story.forgetReads(PLAIN, 5, GROUP::equals);
+        story.assertPasses();
+        story.forgetReads(PLAIN, 6, GROUP::equals);
+        story.assertBroken(Rule.NO_RECORD_SKIPPED, "from offset 6");
+    }
+
+    @Test
+    void aGroupMayGoBackOnlyToTheTear() throws IOException {
+        tear(PLAIN, 5, 7);
+        story.events.add(new Committed(PLAIN, GROUP, 7, us(82), us(82)));
+        story.store(story.send(PLAIN, PRODUCER, 0, 5, 86));
+        story.events.add(new Read(PLAIN, GROUP, 5, 100, story.stored(PLAIN, 5).id(), 0, 0, us(88)));
+        story.assertPasses();
+        story.events.add(read(GROUP, story.stored(PLAIN, 2), 89));
+        story.assertBroken(Rule.NO_REREAD_BELOW_COMMIT, "commit of 7");
+    }
+
+    @Test
+    void onlyAnOffsetWithinTheTearMayBeOutOfRange() throws IOException {
+        story.events.add(new OutOfRange(PLAIN, GROUP, 7, -1, us(87)));
+        tear(PLAIN, 5, 7);
+        story.assertPasses();
+        tear(PLAIN, 5, 6);
+        story.assertBroken(Rule.NO_FATAL_ERROR, "offset 7 is outside");
+    }
+
+    @Test
+    void aTransactionIsTornOnlyWhereItLostARecordOrAMarker() throws IOException {
+        long transaction = TRANSACTOR.id(9);
+        story.store(story.send(DEBITS, TRANSACTOR, transaction, 5, 82));
+        story.store(story.send(CREDITS, TRANSACTOR, transaction, 5, 82));
+        story.events.add(new Ended(transaction, 2, Outcome.COMMITTED, us(82), us(82), us(82)));
+        story.forgetReads(CREDITS, 5, reader -> reader.role() != Role.SCANNER);
+        tear(CREDITS, 6, 7, transaction);
+        story.assertPasses();
+        tear(CREDITS, 6, 7);
+        story.assertBroken(Rule.TRANSACTION_WHOLE, "transactor-0#9");
+        tear(DEBITS, 6, 7, transaction);
+        story.assertBroken(Rule.TRANSACTION_OUTCOME_KEPT, "transactor-0#9");
+    }
+
+    @Test
+    void anInputMayLackOnlyAResultThatWasDiscarded() throws IOException {
+        Client pipeline = new Client(Role.PIPELINE, 0);
+        long transaction = pipeline.id(9);
+        Sent input = story.send(INPUT, PRODUCER, 0, 5, 52);
+        story.store(input);
+        tear(OUTPUT, 10, 12, transaction);
+        story.assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "has 0 results");
+
+        story.send(OUTPUT, pipeline, transaction, 10, 82);
+        story.events.add(new Made(OUTPUT, transaction, input.id()));
+        story.events.add(new Ended(transaction, 1, Outcome.COMMITTED, us(82), us(82), us(82)));
+        story.assertPasses();
+    }
+
+    @Test
+    void theStandbyMustSaveWhatItDropsToFollow() throws IOException {
+        tear(PLAIN, 5, 6);
+        Sent discarded = story.send(PLAIN, PRODUCER, 0, 5, 82);
+        story.events.add(read(Role.WATCHER.at(Site.EAST), discarded, 82.1));
+        story.assertBroken(Rule.SUFFIX_QUARANTINED, "an unclean election discarded");
+        story.events.add(read(Role.QUARANTINE.at(Site.EAST), discarded, 99));
+        story.assertPasses();
+    }
+
+    @Test
+    void anElectionThatTheStandbyNeverHeardOfMustBeInTheRejoinsReport() throws IOException {
+        story.faults.add(new Fault("unclean", us(37), us(39), us(38.5), Map.of(PLAIN, new Tear(2, 3, Set.of()))));
+        Sent unheard = story.send(PLAIN, PRODUCER, 0, 2, 38.8);
+        story.events.add(read(Role.QUARANTINE.at(Site.EAST), unheard, 66));
+        story.assertBroken(Rule.SUFFIX_REPORTED, Client.describe(unheard.id()));
+        story.suffixes.put(PLAIN, new Suffix(2, CUT + 1));
+        story.assertPasses();
+        story.suffixes.put(PLAIN, new Suffix(1, CUT + 1));
+        story.assertBroken(Rule.SUFFIX_REPORTED, "start=1");
+    }
+}
