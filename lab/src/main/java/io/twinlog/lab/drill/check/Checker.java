@@ -6,6 +6,7 @@ import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Recording;
 import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,8 +65,9 @@ public final class Checker {
                 .forEach(failure -> findings.add(
                         Rule.NO_FATAL_ERROR,
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
+        NodeLogs logs = new NodeLogs(timeline.faults().stream().map(Fault::what).toList());
         for (Path log : nodeLogs) {
-            NodeLogs.unexplainedErrors(log).forEach(error -> findings.add(Rule.NO_UNEXPLAINED_ERROR, error));
+            logs.unexplainedErrors(log).forEach(error -> findings.add(Rule.NO_UNEXPLAINED_ERROR, error));
         }
         List<FlipFigures> flips = flipTimes.figures();
         Map<String, Number> figures = flipFigures(timeline, flips);

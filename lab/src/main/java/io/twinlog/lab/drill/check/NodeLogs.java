@@ -7,38 +7,57 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Finds the errors in a node's log that the drill's own faults do not explain. */
-public final class NodeLogs {
+final class NodeLogs {
     private static final Pattern ENTRY = Pattern.compile("^\\[?\\d{4}-\\d\\d-\\d\\d");
     private static final Pattern ERROR = Pattern.compile("^.{0,40}\\b(ERROR|FATAL)\\b");
+    /** An entry names its logger, and then the frames of its exception. */
+    private static final Pattern ORIGIN = Pattern.compile("\\((\\w+\\.)+\\w+\\)| at [\\w.$/]+\\(");
+
+    private static final String AFTER = "after: ";
     private static final int LONGEST_ENTRY = 20_000;
     private static final int LONGEST_EXCERPT = 500;
 
     /** What stock Kafka logs as an error when other nodes or clients die or come back. */
-    private static final List<Pattern> EXPLAINED = patterns();
+    private final List<Pattern> stock;
 
-    private NodeLogs() {}
+    /** @param faults those that the drill caused, since some errors are explained only by one kind */
+    NodeLogs(List<String> faults) {
+        stock = patterns(faults);
+    }
 
-    private static List<Pattern> patterns() {
+    private static List<Pattern> patterns(List<String> faults) {
+        List<Pattern> patterns = new ArrayList<>();
+        boolean applies = true;
+        for (String line : explanations()) {
+            if (line.startsWith(AFTER)) {
+                Pattern cause = Pattern.compile(line.substring(AFTER.length()));
+                applies = faults.stream().anyMatch(cause.asPredicate());
+            } else if (applies && !line.isBlank() && !line.startsWith("#")) {
+                patterns.add(Pattern.compile(line, Pattern.DOTALL));
+            }
+        }
+        return patterns;
+    }
+
+    private static List<String> explanations() {
         try (InputStream in = Objects.requireNonNull(NodeLogs.class.getResourceAsStream("explained-errors.txt"))) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
-                    .map(line -> Pattern.compile(line, Pattern.DOTALL))
-                    .toList();
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     /** The first of each kind of unexplained error, where kinds differ in more than their numbers. */
-    public static List<String> unexplainedErrors(Path log) throws IOException {
+    List<String> unexplainedErrors(Path log) throws IOException {
         Map<String, String> kinds = new LinkedHashMap<>();
         StringBuilder entry = new StringBuilder();
         try (BufferedReader in = Files.newBufferedReader(log, StandardCharsets.ISO_8859_1)) {
@@ -59,9 +78,18 @@ public final class NodeLogs {
         return List.copyOf(kinds.values());
     }
 
-    private static void judge(Path log, String entry, Map<String, String> kinds) {
-        if (!entry.isEmpty()
-                && EXPLAINED.stream().noneMatch(known -> known.matcher(entry).find())) {
+    /** Stock Kafka explains nothing that Twinlog logged or threw, however alike the words. */
+    private boolean explained(String entry) {
+        return ORIGIN.matcher(entry)
+                        .results()
+                        .limit(2)
+                        .noneMatch(origin ->
+                                origin.group().toLowerCase(Locale.ROOT).contains("twinlog"))
+                && stock.stream().anyMatch(known -> known.matcher(entry).find());
+    }
+
+    private void judge(Path log, String entry, Map<String, String> kinds) {
+        if (!entry.isEmpty() && !explained(entry)) {
             String excerpt = entry.substring(0, Math.min(entry.length(), LONGEST_EXCERPT));
             String kind = excerpt.replaceAll("\\d+", "");
             kinds.putIfAbsent(kind.substring(0, Math.min(kind.length(), 100)), log + ": " + excerpt);
