@@ -84,6 +84,15 @@ final class GroupCheck implements Check {
                         + (expired ? ", which were all older than the retention by then" : ""));
     }
 
+    /** A commit that timed out on one connection can be stored after the next, sent on another. The group then resumes exactly there. */
+    private static boolean overtaken(PartitionHistory partition, Committed commit, Read read) {
+        return partition.unanswered.stream()
+                .anyMatch(failed -> failed.group().equals(read.reader())
+                        && failed.doneUs() < read.atUs()
+                        && failed.doneUs() > commit.sentUs() - Excuses.BUFFERED_US
+                        && partition.visible.indexFrom(failed.offset()) == partition.visible.indexFrom(read.offset()));
+    }
+
     /** A group that does not validate its offset starts from the beginning once told that it is outside the log. */
     private static boolean startedOver(PartitionHistory partition, Committed commit, Read read) {
         return partition.resets.stream()
@@ -111,7 +120,9 @@ final class GroupCheck implements Check {
                 .filter(commit -> commit.offset() <= read.offset()
                         || !(excuses.commitUndone(commit, read) || partition.tears.undone(commit, read)))
                 .max(Comparator.comparingLong(Committed::sentUs))
-                .filter(commit -> commit.offset() > read.offset() && !startedOver(partition, commit, read))
+                .filter(commit -> commit.offset() > read.offset()
+                        && !startedOver(partition, commit, read)
+                        && !overtaken(partition, commit, read))
                 .ifPresent(commit -> partition.report(
                         Rule.NO_REREAD_BELOW_COMMIT,
                         describe(read) + " again, although its commit of " + commit.offset() + " was acknowledged "

@@ -13,6 +13,7 @@ import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
+import io.twinlog.lab.drill.record.Event.Unanswered;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ final class PartitionHistory {
     final Map<Client, List<Read>> reads = new HashMap<>();
     final Map<Client, List<Committed>> commits = new HashMap<>();
     final Map<Client, Stopped> stops = new HashMap<>();
+    final List<Unanswered> unanswered = new ArrayList<>();
     final List<Keyed> keys = new ArrayList<>();
     final List<Made> made = new ArrayList<>();
     final List<OutOfRange> resets = new ArrayList<>();
@@ -59,6 +61,8 @@ final class PartitionHistory {
                 commits.computeIfAbsent(e.group(), c -> new ArrayList<>()).add(e);
             } else if (event instanceof Stopped e) {
                 stops.put(e.reader(), e);
+            } else if (event instanceof Unanswered e) {
+                unanswered.add(e);
             } else if (event instanceof Keyed e) {
                 keys.add(e);
             } else if (event instanceof Made e) {

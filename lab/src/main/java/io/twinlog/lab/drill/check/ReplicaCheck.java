@@ -32,6 +32,8 @@ public final class ReplicaCheck {
                     }
                 }
             });
+            replicas.forEach(replica -> replica.misfiledBatch()
+                    .ifPresent(what -> findings.add(Rule.EPOCHS_FILED, replica.folder + ": " + what)));
             compared.add(replicas.size());
             replicas.forEach(ReplicaLog::close);
         });

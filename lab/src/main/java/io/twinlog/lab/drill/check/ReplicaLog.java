@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -105,6 +107,29 @@ public final class ReplicaLog implements AutoCloseable {
             theirs += b.lastOffset() <= a.lastOffset() ? 1 : 0;
         }
         return Math.min(end(), other.end());
+    }
+
+    /** The first batch to which the replica's file of epochs gives another epoch than its own. Replicas find by that file where they part. */
+    Optional<String> misfiledBatch() {
+        TreeMap<Long, Integer> epochs = new TreeMap<>();
+        try {
+            Path file = folder.resolve("leader-epoch-checkpoint");
+            List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
+            lines.stream()
+                    .skip(2)
+                    .map(line -> line.split(" "))
+                    .forEach(entry -> epochs.put(Long.valueOf(entry[1]), Integer.valueOf(entry[0])));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        // The file begins at the log start, which may lie within a segment.
+        return batches.stream()
+                .filter(batch -> Optional.ofNullable(epochs.floorEntry(batch.baseOffset()))
+                        .map(entry -> entry.getValue() != batch.partitionLeaderEpoch())
+                        .orElse(epochs.isEmpty()))
+                .findFirst()
+                .map(batch -> "offset " + batch.baseOffset() + " has leader epoch " + batch.partitionLeaderEpoch()
+                        + ", but the epochs begin at " + epochs);
     }
 
     /** A marker names only its producer, so it counts for that producer's latest records. */

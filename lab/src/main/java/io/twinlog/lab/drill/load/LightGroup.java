@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.load;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Unanswered;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -199,6 +200,9 @@ final class LightGroup {
                     cursor.uncommitted = cursor.offset != offset;
                     stage.events.accept(new Committed(cursor.number, client, offset, nowUs, Clock.nowUs()));
                 });
+            } else {
+                offsets.forEach((cursor, offset) ->
+                        stage.events.accept(new Unanswered(cursor.number, client, offset, Clock.nowUs())));
             }
         });
     }

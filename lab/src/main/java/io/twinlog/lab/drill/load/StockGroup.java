@@ -4,6 +4,7 @@ import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Unanswered;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,9 +73,15 @@ final class StockGroup extends Worker {
         }
     }
 
-    private void noteCommit(Map<TopicPartition, OffsetAndMetadata> offsets, @Nullable Exception error, long sentUs) {
+    private void noteCommit(
+            @Nullable Map<TopicPartition, OffsetAndMetadata> offsets, @Nullable Exception error, long sentUs) {
         unanswered--;
+        if (offsets == null) {
+            return;
+        }
         if (error != null) {
+            offsets.forEach((partition, offset) -> stage.events.accept(
+                    new Unanswered(stage.layout.number(partition), client, offset.offset(), Clock.nowUs())));
             return;
         }
         offsets.forEach((partition, offset) -> {

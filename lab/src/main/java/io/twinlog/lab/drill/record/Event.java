@@ -69,6 +69,9 @@ public sealed interface Event {
     /** A group's acknowledged offset commit. */
     record Committed(int partition, Client group, long offset, long sentUs, long doneUs) implements Event {}
 
+    /** An offset commit that failed. It may still have been stored, even after later ones. */
+    record Unanswered(int partition, Client group, long offset, long doneUs) implements Event {}
+
     /** Where a reader stopped, and where the writer's log ended. */
     record Stopped(int partition, Client reader, long position, long logEnd) implements Event {}
 

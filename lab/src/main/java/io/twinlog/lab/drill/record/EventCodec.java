@@ -16,6 +16,7 @@ import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Refreshed;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
+import io.twinlog.lab.drill.record.Event.Unanswered;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -53,6 +54,8 @@ final class EventCodec {
                     e.atUs());
         } else if (event instanceof Committed e) {
             write(out, 'C', e.partition(), e.group().code(), e.offset(), e.sentUs(), e.doneUs());
+        } else if (event instanceof Unanswered e) {
+            write(out, 'U', e.partition(), e.group().code(), e.offset(), e.doneUs());
         } else if (event instanceof Keyed e) {
             write(out, 'K', e.partition(), e.id(), e.key(), e.tombstone() ? 1 : 0);
         } else if (event instanceof Made e) {
@@ -93,6 +96,10 @@ final class EventCodec {
             case 'C' -> {
                 long[] f = fields(in, 5);
                 yield new Committed((int) f[0], client(f[1]), f[2], f[3], f[4]);
+            }
+            case 'U' -> {
+                long[] f = fields(in, 4);
+                yield new Unanswered((int) f[0], client(f[1]), f[2], f[3]);
             }
             case 'K' -> {
                 long[] f = fields(in, 4);

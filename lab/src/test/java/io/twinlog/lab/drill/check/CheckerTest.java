@@ -26,6 +26,7 @@ import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
+import io.twinlog.lab.drill.record.Event.Unanswered;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.sandbox.Usage;
 import java.io.IOException;
@@ -129,6 +130,15 @@ class CheckerTest {
         story.events.add(new Committed(PLAIN, GROUP, 3, us(39), us(39)));
         story.events.add(read(GROUP, story.stored(PLAIN, 2), 50));
         assertThat(story.check().violations()).isEmpty();
+    }
+
+    @Test
+    void p3AllowsResumingExactlyAtACommitThatTimedOut() throws IOException {
+        story.events.add(new Unanswered(PLAIN, GROUP, 1, us(20)));
+        story.events.add(read(GROUP, story.stored(PLAIN, 1), 50));
+        story.assertPasses();
+        story.events.add(read(GROUP, story.stored(PLAIN, 0), 51));
+        assertBroken(Rule.NO_REREAD_BELOW_COMMIT, "commit of 2");
     }
 
     @Test

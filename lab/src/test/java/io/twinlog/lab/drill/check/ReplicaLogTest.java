@@ -48,6 +48,7 @@ class ReplicaLogTest {
                 segment.append(batch);
             }
         }
+        Files.writeString(folder.resolve("leader-epoch-checkpoint"), "0\n2\n0 0\n1 1\n");
         return List.of(dir.resolve(name));
     }
 
@@ -73,8 +74,13 @@ class ReplicaLogTest {
 
         assertThat(judge("b")).isEmpty();
         assertThat(List.of("suffix", "bytes", "hole", "short"))
-                .allSatisfy(name ->
-                        assertThat(judge(name)).singleElement().asString().contains("from offset 1 on"));
+                .allSatisfy(name -> assertThat(judge(name)).first().asString().contains("from offset 1 on"));
+    }
+
+    @Test
+    void catchesAnEpochThatAReplicaDidNotFile() throws IOException {
+        broker("a", data(0, 0, 1), data(1, 1, 1), data(2, 2, 1));
+        assertThat(judge("a")).singleElement().asString().contains("epochs-filed", "offset 2 has leader epoch 2");
     }
 
     private List<Violation> judge(String other) {
