@@ -36,7 +36,7 @@ final class HistoryCommand extends ClusterCommand {
             return events.stream().map(HistoryCommand::report).collect(Collectors.joining("\n"));
         }
         return Text.table(
-                events,
+                EventLines.of(events),
                 Integer.MAX_VALUE,
                 event -> List.of(
                         time(event), event.link(), event.generation(), event.kind(), orderedBy(event), event.summary()),

@@ -1,5 +1,6 @@
 package io.twinlog.cli.console;
 
+import io.twinlog.cli.EventLines;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.console.Picture.Entry;
 import io.twinlog.cli.console.Picture.Region;
@@ -106,7 +107,7 @@ public final class Watch implements AutoCloseable {
 
         void readHistory() {
             try {
-                events = cluster.ask(new ReadHistory(link.name())).events().stream()
+                events = EventLines.of(cluster.ask(new ReadHistory(link.name())).events()).stream()
                         .map(event -> Entry.of(cluster.address(), event))
                         .toList();
             } catch (RuntimeException e) {
