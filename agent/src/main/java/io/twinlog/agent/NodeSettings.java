@@ -1,5 +1,6 @@
 package io.twinlog.agent;
 
+import io.twinlog.client.Endpoint;
 import io.twinlog.client.SettingsFile;
 import io.twinlog.core.Refusal;
 import io.twinlog.witness.TlsSettings;
@@ -8,12 +9,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.jspecify.annotations.Nullable;
 
 /** The node's own settings file, which holds its secrets. It is read at each use, so they rotate without a restart. */
 public final class NodeSettings {
+    private static final String PROTOCOL = AdminClientConfig.SECURITY_PROTOCOL_CONFIG;
     private static final String INTERVAL = "mirror.interval.ms";
     private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
@@ -34,6 +37,7 @@ public final class NodeSettings {
     static NodeSettings of(@Nullable String file) {
         NodeSettings settings = new NodeSettings(file == null || file.isBlank() ? null : Path.of(file));
         settings.checkNames();
+        settings.checkProtocol();
         return settings;
     }
 
@@ -53,6 +57,23 @@ public final class NodeSettings {
     /** The time between a feed's requests, as it was when the node started. */
     public Duration mirrorInterval() {
         return mirrorInterval;
+    }
+
+    /** Kafka's client would ignore the keys and the login, and send the records in the clear. */
+    private void checkProtocol() {
+        Set<String> names = peer().keySet();
+        if (!names.contains(PROTOCOL) && names.stream().anyMatch(name -> name.matches("(ssl|sasl)\\..*"))) {
+            throw new Refusal("The settings file " + file
+                    + " has TLS or SASL settings for the other cluster that would not be used; set peer." + PROTOCOL
+                    + ".");
+        }
+    }
+
+    /** Whether calls to the other cluster could be overheard. */
+    public boolean inTheClear(List<String> peerAddresses) {
+        return !peer().getOrDefault(PROTOCOL, "").matches("(?i).*SSL")
+                && !peerAddresses.stream()
+                        .allMatch(address -> Endpoint.parse(address).isLoopback());
     }
 
     /** A Kafka client's settings for the other cluster. */

@@ -54,7 +54,10 @@ final class DrillSteps {
                     String.join(",", clients),
                     String.join(",", east.list()),
                     String.join(",", west.list()),
-                    commandConfig == null ? Map.of() : Map.copyOf(SettingsFile.read(commandConfig)));
+                    commandConfig == null
+                            ? Map.of()
+                            : Map.copyOf(
+                                    SettingsFile.checked(commandConfig, SettingsFile.kafkaClientNames(), key -> true)));
         }
     }
 

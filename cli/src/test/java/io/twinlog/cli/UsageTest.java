@@ -70,6 +70,21 @@ class UsageTest {
         assertThat(run.err).contains("'security.protocl'", "'security.protocol'");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ssl.keystore.location="a.p12" | quotes around the value of ssl.keystore.location
+            client.subjects=CN=a\u00A0b | no-break space in the value of client.subjects
+            hunter2 | a line that is no setting
+            """)
+    void aSettingThatWouldBeMisreadIsRefusedWithoutItsValue(String line, String cause, @TempDir Path dir)
+            throws IOException {
+        Path file = Files.writeString(dir.resolve("w.properties"), line);
+
+        Run run = run("witness", "--listen", "127.0.0.1:0", "--config", file.toString());
+
+        assertThat(run.err).contains(cause).doesNotContain("hunter2");
+    }
+
     @Test
     void aSandboxLeavesSomeoneElsesFilesAlone(@TempDir Path dir) throws IOException {
         Path kept = Files.writeString(Files.createDirectory(dir.resolve("east")).resolve("notes"), "mine");

@@ -20,6 +20,11 @@ public record Endpoint(String host, int port) {
         return new Endpoint(node.host(), node.port());
     }
 
+    /** By its usual spellings alone, with no look-up. */
+    public boolean isLoopback() {
+        return host.matches("(?i)localhost|127(\\.\\d{1,3}){3}|::1");
+    }
+
     @Override
     public String toString() {
         return Utils.formatAddress(host, port);

@@ -29,14 +29,41 @@ public final class SettingsFile {
      */
     public static Map<String, String> checked(Path file, Collection<String> known, Predicate<String> mayBeForeign) {
         Map<String, String> settings = read(file);
-        for (String key : settings.keySet()) {
-            String nearest = known.contains(key) ? key : Spelling.nearest(key, known);
-            if (!nearest.equals(key) && (Spelling.distance(key, nearest) <= MOST_SLIPS || !mayBeForeign.test(key))) {
-                throw new Refusal("The settings file %s has the unknown key '%s'; did you mean '%s'?"
-                        .formatted(file, key, nearest));
-            }
-        }
+        settings.forEach((key, value) -> {
+            checkName(file, key, known, mayBeForeign);
+            checkValue(file, key, value);
+        });
         return settings;
+    }
+
+    private static void checkName(Path file, String key, Collection<String> known, Predicate<String> mayBeForeign) {
+        String nearest = known.contains(key) ? key : Spelling.nearest(key, known);
+        boolean close = Spelling.distance(key, nearest) <= MOST_SLIPS;
+        if (nearest.equals(key) || (!close && mayBeForeign.test(key))) {
+            return;
+        }
+        // What does not look like a name may be the rest of a password that was wrapped.
+        throw new Refusal(
+                close || key.matches("[A-Za-z]+([._-][A-Za-z]+)*\\.[A-Za-z]+")
+                        ? "The settings file %s has the unknown key '%s'; did you mean '%s'?"
+                                .formatted(file, key, nearest)
+                        : "The settings file %s has a line that is no setting; keep each on one line, as NAME=VALUE."
+                                .formatted(file));
+    }
+
+    /** A password may hold anything. */
+    private static void checkValue(Path file, String key, String value) {
+        if (key.endsWith("password")) {
+            return;
+        }
+        if (value.matches("\".*\"|'.*'")) {
+            throw new Refusal(
+                    "The settings file %s has quotes around the value of %s; remove them.".formatted(file, key));
+        }
+        if (value.replaceAll("\"[^\"]*\"", "").contains("\u00A0")) {
+            throw new Refusal("The settings file %s has a no-break space in the value of %s; retype its spaces."
+                    .formatted(file, key));
+        }
     }
 
     /** Every setting of Kafka's clients, since people share one file among them. */

@@ -240,6 +240,7 @@ class LinkLifeIT {
 
         setPassword(east, "alice", 6000);
         eventually(() -> assertThat(iterations(west)).containsEntry("alice", 6000));
+        keysStayOffALineWithoutTls();
         east.admin.deleteAcls(List.of(write.toFilter(), wide.toFilter())).all().get();
         east.admin
                 .alterUserScramCredentials(
@@ -248,6 +249,25 @@ class LinkLifeIT {
                 .get();
         eventually(() -> assertThat(acls(west)).containsExactly(own));
         eventually(() -> assertThat(iterations(west)).containsOnlyKeys("both"));
+    }
+
+    /** 127.1 reaches loopback, but is not one of the spellings that are known to. */
+    private void keysStayOffALineWithoutTls() throws Exception {
+        String peer = sandbox.east().peer();
+        sandbox.twinlog("west", "link", "alter", "--peer", peer.replace("127.0.0.1", "127.1"));
+        eventually(() -> assertThat(west.problems()).contains("keys-withheld"));
+        setPassword(east, "alice", 7000);
+        setPassword(east, "dave", 4096);
+        eventually(() -> assertThat(sandbox.run("west", "check").stdout()).contains("dave"));
+        assertThat(iterations(west)).isEqualTo(Map.of("alice", 6000, "both", 4096));
+
+        east.admin
+                .alterUserScramCredentials(
+                        List.of(new UserScramCredentialDeletion("dave", ScramMechanism.SCRAM_SHA_256)))
+                .all()
+                .get();
+        sandbox.twinlog("west", "link", "alter", "--peer", peer);
+        eventually(() -> assertThat(iterations(west)).containsEntry("alice", 7000));
     }
 
     @Test

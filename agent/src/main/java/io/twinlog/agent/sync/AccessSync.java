@@ -53,7 +53,8 @@ final class AccessSync {
         List<AccessEntry> offered = writer.entries().stream()
                 .filter(entry -> LocalAccess.covers(scope, entry))
                 .toList();
-        AccessPlan plan = AccessPlan.between(offered, LocalAccess.entries(view.image(), scope), shared);
+        List<AccessEntry> local = LocalAccess.entries(view.image(), scope);
+        AccessPlan plan = AccessPlan.between(offered, local, shared);
         List<String> own = view.image().topics().topicsByName().keySet().stream()
                 .filter(topic -> !Internal.isInternal(topic) && view.linkOfTopic(topic) == null)
                 .toList();
@@ -62,6 +63,10 @@ final class AccessSync {
         List<AccessEntry> withheld = byReach.getOrDefault(true, List.of());
         Set<String> settled = new TreeSet<>(plan.ledger());
         withheld.forEach(entry -> settled.remove(entry.fingerprint()));
+        // A credential that crossed earlier follows the writer again once the line has TLS.
+        List<AccessEntry> keyless =
+                offered.stream().filter(AccessEntry::lacksSecret).toList();
+        keyless.stream().map(AccessEntry::fingerprint).filter(shared::contains).forEach(settled::add);
 
         // An entry is in the ledger before it exists and until it is gone, so a crash never leaves one behind for good.
         if (ledger.addAll(settled)) {
@@ -80,6 +85,9 @@ final class AccessSync {
             store(link, settled);
         }
         List<Problem> problems = problems(withheld, plan.conflicts(), refused);
+        if (!keyless.isEmpty()) {
+            problems.add(keysWithheld(keyless, local));
+        }
         if (writer.enforced() != access.enforced()) {
             problems.add(new Problem(
                     "authorizer-differs",
@@ -90,6 +98,15 @@ final class AccessSync {
                     "Give both clusters the same authorizer.class.name."));
         }
         return problems;
+    }
+
+    private static Problem keysWithheld(List<AccessEntry> keyless, List<AccessEntry> local) {
+        Set<String> present = local.stream().map(AccessEntry::fingerprint).collect(Collectors.toSet());
+        return new Problem(
+                "keys-withheld",
+                keyless.stream().anyMatch(entry -> !present.contains(entry.fingerprint())),
+                "The line to the writer has no TLS, so the keys of " + names(keyless) + " do not cross over.",
+                "Use SSL or SASL_SSL as peer.security.protocol, or set these passwords on the standby yourself.");
     }
 
     /** Whether a grant on many topics would also open one of these. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -103,7 +104,13 @@ final class LinkSync {
     }
 
     private WriterCatalog.Offer fetch(Link link, boolean current) {
-        var call = new WriterCatalog.ReadCatalog(link.name(), link.spec().id(), link.generation(), current, digest);
+        var call = new WriterCatalog.ReadCatalog(
+                link.name(),
+                link.spec().id(),
+                link.generation(),
+                current,
+                digest,
+                Agent.settings().inTheClear(link.spec().peerBootstrap()));
         WriterCatalog.Answer answer =
                 Futures.await(broker.network().call(Address.peer(link.spec()), call, POLL_TIMEOUT));
         offer = answer.offer() != null ? answer.offer() : offer;

@@ -50,13 +50,14 @@ final class LocalAccess {
     }
 
     /** What came through a link in the other direction is marked, or an entry revoked there would come back. */
-    Listing offer(LinkView view, Link link) {
+    Listing offer(LinkView view, Link link, boolean inTheClear) {
         Set<String> imported = new HashSet<>();
         view.links().stream()
                 .filter(other -> !other.phase().writerSide())
                 .forEach(other -> imported.addAll(ledger(view, other).fingerprints()));
         List<AccessEntry> entries = entries(view.image(), scope(view, link, List.of())).stream()
                 .map(entry -> imported.contains(entry.fingerprint()) ? entry.asImported() : entry)
+                .map(entry -> inTheClear ? entry.withoutSecret() : entry)
                 .sorted(Comparator.comparing(AccessEntry::toString))
                 .toList();
         return new Listing(entries, ledger(view, link), List.copyOf(staying(view)), enforced);

@@ -27,13 +27,15 @@ final class WriterCatalog {
      * @param generation the standby's; an earlier writer's topics are of no use
      * @param current whether the answer must hold all that is committed, as it must before a topic counts as absent
      * @param known the digest of the offer that the standby has
+     * @param inTheClear whether the answer could be overheard, and so must hold no SCRAM keys
      */
     record ReadCatalog(
             String link,
             UUID id,
             int generation,
             boolean current,
-            @Nullable String known) implements Call<Answer> {}
+            @Nullable String known,
+            boolean inTheClear) implements Call<Answer> {}
 
     /** @param offer null if the standby has it */
     record Answer(String digest, @Nullable Offer offer) {}
@@ -41,7 +43,7 @@ final class WriterCatalog {
     /** @param covered the writer's patterns, which differ from the standby's while a link is being altered */
     record Offer(NameFilter covered, Catalog catalog, LocalAccess.Listing access) {}
 
-    private record Built(long revision, Answer answer) {}
+    private record Built(long revision, boolean inTheClear, Answer answer) {}
 
     WriterCatalog(Broker broker, LocalMetadata metadata, LocalAccess access) {
         this.metadata = metadata;
@@ -64,16 +66,20 @@ final class WriterCatalog {
                         .toList());
         Answer answer = built.compute(
                         call.id(),
-                        (id, last) -> last != null && last.revision() >= seen.revision() ? last : build(seen, link))
+                        (id, last) -> last != null
+                                        && last.revision() >= seen.revision()
+                                        && last.inTheClear() == call.inTheClear()
+                                ? last
+                                : build(seen, link, call.inTheClear()))
                 .answer();
         return answer.digest().equals(call.known()) ? new Answer(answer.digest(), null) : answer;
     }
 
-    private Built build(LocalMetadata.Seen seen, Link link) {
+    private Built build(LocalMetadata.Seen seen, Link link, boolean inTheClear) {
         Offer offer = new Offer(
                 link.spec().topics(),
                 metadata.catalog(seen.image(), link.spec()::coversTopic),
-                access.offer(seen.view(), link));
-        return new Built(seen.revision(), new Answer(Digest.of(Json.write(offer)), offer));
+                access.offer(seen.view(), link, inTheClear));
+        return new Built(seen.revision(), inTheClear, new Answer(Digest.of(Json.write(offer)), offer));
     }
 }

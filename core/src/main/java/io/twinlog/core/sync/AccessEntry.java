@@ -26,6 +26,15 @@ public record AccessEntry(Kind kind, List<String> key, String value, boolean imp
         return new AccessEntry(kind, key, value, true);
     }
 
+    /** Such a credential is only named. The standby leaves its own as it is, as it does for an imported one. */
+    public AccessEntry withoutSecret() {
+        return kind == Kind.SCRAM ? new AccessEntry(kind, key, "", true) : this;
+    }
+
+    public boolean lacksSecret() {
+        return kind == Kind.SCRAM && value.isEmpty();
+    }
+
     @Override
     public String toString() {
         return kind + "(" + String.join(" ", key) + ")";

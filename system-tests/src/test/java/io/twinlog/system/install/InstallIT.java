@@ -122,6 +122,9 @@ class InstallIT {
         assertThat(start(dir, "4.4.9", kafka, settings)).contains("USAGE").doesNotContain("Twinlog stops");
         Files.writeString(settings, "peer.security.protocl=SSL");
         assertThat(start(dir, "4.4.0", kafka, settings)).contains("did you mean 'peer.security.protocol'");
+        Files.writeString(settings, "peer.ssl.truststore.location=ca.p12");
+        assertThat(start(dir, "4.4.0", kafka, settings))
+                .contains("Twinlog stops this node", "set peer.security.protocol");
     }
 
     /** Starts Kafka with no arguments, under a version number of our choice, and returns what it printed. */

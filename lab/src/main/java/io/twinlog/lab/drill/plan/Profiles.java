@@ -71,6 +71,9 @@ public final class Profiles {
 
     private static Profile parse(String text, long seed) {
         Map<String, String> lines = lines(text);
+        if (lines.isEmpty()) {
+            throw new Refusal("The profile sets nothing; write a line such as base = smoke.");
+        }
         lines.putIfAbsent(BASE, DEFAULT);
         return new Profiles(withBase(lines), seed).build();
     }
