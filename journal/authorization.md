@@ -35,6 +35,18 @@ rotation pass without a pause, and it is also why revoking a credential needs `c
 The sandbox uses self-signed certificates from `keytool`, three runs in parallel, and builds trust stores in Java. A
 certificate library would have allowed a real authority, but would be shipped in the release for the sandbox alone.
 
+## Warnings that became defaults
+
+| The manual said | What could happen | Now |
+|---|---|---|
+| Let the witness trust only the brokers' certificates | The sample trusted an authority. Any holder of one of its certificates who knew a link's ID, which is in a topic's name, could seal it, or pose as the standby to a restarted witness and so get a sealed writer its leases | The witness admits pinned certificates or named subjects, and does not start with an authority and no names |
+| SCRAM keys cross, so use TLS | The default line has none | The standby asks for the users' names alone, and `check` says so. The standby decides, since the writer's driver sees only the hop from its own broker |
+| Replay from one cluster only | A payment written twice | [quarantine-replay.md](quarantine-replay.md) |
+
+A ledger for each pair at one witness, chosen by subject, was rejected. A cluster whose brokers matched two patterns could
+introduce itself to one ledger and seal in the other, so a slip in a pattern would allow two writers. A witness for each pair
+costs one small process.
+
 ## An unexplained login failure
 
 In one secured `smoke` drill, on a machine with a load average near 100 on 32 cores, one application's SCRAM login was
