@@ -52,7 +52,7 @@ public final class WitnessServer implements AutoCloseable {
         System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
     }
 
-    private final WitnessLedger ledger = new WitnessLedger(UUID::randomUUID);
+    private final WitnessLedger ledger = new WitnessLedger(UUID::randomUUID, System::nanoTime);
     private final ExecutorService handlers =
             new ThreadPoolExecutor(0, MAX_THREADS, 60, TimeUnit.SECONDS, new SynchronousQueue<>());
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor();

@@ -151,7 +151,7 @@ class WitnessServerTest {
     @Test
     void answersADamagedRequestWithAnError() {
         byte[] whole = Packet.write(Envelope.of(SEAL, Duration.ofSeconds(1), null));
-        WitnessLedger ledger = new WitnessLedger(UUID::randomUUID);
+        WitnessLedger ledger = new WitnessLedger(UUID::randomUUID, System::nanoTime);
 
         for (int length = 0; length < whole.length; length++) {
             assertThat(WitnessServer.answer(ledger, Arrays.copyOf(whole, length))

@@ -5,6 +5,7 @@ import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class ControllerNode {
         MirrorTopics topics = new MirrorTopics(log);
         MirrorAccess access = new MirrorAccess(log);
         serve(Store.ReadLinks.class, call -> store.read());
+        serve(LeaseCalls.AskSinceGrant.class, store::sinceGrant);
         serve(Store.CommitLink.class, store::commit);
         serve(Store.ForgetNotes.class, store::forget);
         serve(ClosedListeners.ReopenListeners.class, call -> store.reopenListeners());

@@ -4,6 +4,8 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.lease.GrantReads;
+import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.EpochBands;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LinkStore {
     private final MetadataLog log;
     private final DeletedLinks deleted = new DeletedLinks();
+    private final GrantReads grantReads = new GrantReads();
 
     private @Nullable CompletableFuture<Store.Links> queuedRead;
 
@@ -42,11 +45,22 @@ final class LinkStore {
         if (queuedRead == null || queuedRead.isDone()) {
             queuedRead = log.write("ReadLinks", batch -> {
                         closeRead();
+                        grantReads().read(log.links(), System.nanoTime());
                         return log.links();
                     })
                     .thenApply(read -> new Store.Links(read.answer(), read.offset()));
         }
         return queuedRead.copy();
+    }
+
+    CompletableFuture<LeaseCalls.Quiet> sinceGrant(LeaseCalls.AskSinceGrant ask) {
+        return log.write("AskSinceGrant", batch -> grantReads().quiet(ask.link(), System.nanoTime()))
+                .thenApply(MetadataLog.Written::answer);
+    }
+
+    private GrantReads grantReads() {
+        grantReads.active(log.quorum().controller().curClaimEpoch(), System.nanoTime());
+        return grantReads;
     }
 
     private synchronized void closeRead() {
@@ -58,6 +72,8 @@ final class LinkStore {
     }
 
     private Store.Committed commit(Store.CommitLink commit, Batch batch) {
+        // Recovery points are stored all the time, so a new controller starts its count at once.
+        grantReads();
         LinkVersion expected = commit.expected();
         List<Link> links = log.links();
         Link current = links.stream()

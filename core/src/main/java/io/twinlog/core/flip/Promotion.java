@@ -2,9 +2,11 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -48,7 +50,9 @@ final class Promotion {
             found.readGaps(job.site, link);
         }
         // During the lease wait, patience costs nothing.
-        Duration patience = failover ? LIMIT.minus(PATIENCE) : PATIENCE;
+        CompletableFuture<Done> patience = job.sleep(PATIENCE)
+                .thenCompose(
+                        least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
                 .thenApply(cut -> found.toCuts(generation, failover, Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts)))
@@ -79,12 +83,27 @@ final class Promotion {
                                 Reports.of(link, order, report.generation(), false, found, report.phaseMs()))));
     }
 
-    /** The standby's own seal is this committed state. Only now may the witness be sealed, and the wait begin. */
+    /**
+     * The standby's own seal is this committed state. Only now may the witness be sealed. Each grantor's leases are
+     * waited out from its last grant, so a region that died a while ago costs no wait.
+     */
     private CompletableFuture<Done> outlastLeases(Order order) {
-        CompletableFuture<?> told = order.vouched()
-                ? completedFuture(Done.DONE)
-                : job.timeline.time("seal", () -> job.retry(() -> job.contacts.tellWitness(link)));
-        return told.thenCompose(done -> job.timeline.time("lease_wait", () -> job.sleep(LeaseRules.WAIT)));
+        if (order.vouched()) {
+            return job.timeline.time("lease_wait", () -> job.sleep(LeaseRules.WAIT));
+        }
+        CompletableFuture<Done> own = job.call(
+                        Address.CONTROLLER,
+                        new LeaseCalls.AskSinceGrant(link.spec().id()),
+                        Site.QUICK)
+                .thenCompose(quiet -> job.sleep(LeaseRules.waitAfter(quiet.ms())));
+        CompletableFuture<Done> whole = job.sleep(LeaseRules.WAIT);
+        CompletableFuture<Done> standbys =
+                own.exceptionallyCompose(unknown -> whole).applyToEither(whole, done -> done);
+        return job.timeline
+                .time("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
+                .thenCompose(witness -> job.timeline.time(
+                        "lease_wait",
+                        () -> job.sleep(LeaseRules.waitAfter(witness.quietMs())).thenCompose(over -> standbys)));
     }
 
     private String awaited(Order order) {
@@ -123,18 +142,17 @@ final class Promotion {
                 new Steps.SettleTransactions(link.at(), cuts.lossy(), cuts.abortedProducers());
         return settleGroups(cuts)
                 .thenCombine(
-                        briefly(PATIENCE, Rounds.coordinators(job.site, transactions, ended -> {})),
+                        briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, transactions, ended -> {})),
                         (one, other) -> cuts);
     }
 
     private CompletableFuture<Done> settleGroups(Cuts cuts) {
         Steps.SettleGroups groups = new Steps.SettleGroups(link.at(), cuts);
-        return briefly(PATIENCE, Rounds.coordinators(job.site, groups, found.rewoundGroups::addAll));
+        return briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, groups, found.rewoundGroups::addAll));
     }
 
     /** Repeats a round until it is complete, or until it is time to go on without the stragglers. */
-    private CompletableFuture<Done> briefly(Duration patience, Supplier<CompletableFuture<Done>> round) {
-        CompletableFuture<Done> enough = job.sleep(patience);
+    private CompletableFuture<Done> briefly(CompletableFuture<Done> enough, Supplier<CompletableFuture<Done>> round) {
         return job.retry(() -> enough.isDone() ? enough : round.get()).applyToEither(job.sleep(LIMIT), done -> done);
     }
 

@@ -19,6 +19,11 @@ public interface LeaseCalls {
 
     record Grant(boolean granted) {}
 
+    /** To a standby's controller, after the seal: for how long has this cluster granted nothing? Linearizable. */
+    record AskSinceGrant(UUID link) implements Call<Quiet> {}
+
+    record Quiet(long ms) {}
+
     /** A link at its witness. A change of witness makes a new seat, so no earlier introduction counts for it. */
     record Seat(UUID link, int witnessRevision) {
         public static Seat of(Link link) {
@@ -56,6 +61,7 @@ public interface LeaseCalls {
      * @param boot new each time that the witness has forgotten the link
      * @param heard the clusters that have introduced themselves since then
      * @param aloneAt the highest ticket under which a writer said that it grants its own leases
+     * @param quietMs for at least this long it has granted nothing to the caller's peer; 0 from release 0.1.0
      */
-    record Standing(UUID boot, Ticket floor, Set<String> heard, Ticket aloneAt) {}
+    record Standing(UUID boot, Ticket floor, Set<String> heard, Ticket aloneAt, long quietMs) {}
 }

@@ -15,6 +15,11 @@ public final class LeaseRules {
 
     private LeaseRules() {}
 
+    /** How much longer a lease may last whose grantor has granted nothing for this long, by its own clock. */
+    public static Duration waitAfter(long quietMs) {
+        return WAIT.minusMillis(Math.min(quietMs, WAIT.toMillis()));
+    }
+
     /** A new writer's brokers get their first lease during the promotion, so that it opens without a gap. */
     static boolean wantsLease(LinkState state) {
         return state.inOffice() || state.phase() == Phase.PROMOTING;

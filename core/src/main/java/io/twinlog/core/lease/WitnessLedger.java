@@ -6,11 +6,12 @@ import io.twinlog.core.lease.LeaseCalls.Seat;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.lease.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -24,37 +25,52 @@ public final class WitnessLedger {
     private static final int CLUSTERS_PER_LINK = 2;
 
     private final Supplier<UUID> randomIds;
-    private final Map<Seat, Standing> seats = new LinkedHashMap<>(16, 0.75f, true);
+    private final LongSupplier nanos;
+    private final Map<Seat, Entry> seats = new LinkedHashMap<>(16, 0.75f, true);
 
-    public WitnessLedger(Supplier<UUID> randomIds) {
+    private static final class Entry {
+        final UUID boot;
+        /** An earlier boot may have granted until then. */
+        final long bootNanos;
+        /** For each cluster that has introduced itself, when the other one was last granted a lease. */
+        final Map<String, Long> heard = new HashMap<>();
+
+        Ticket floor = Ticket.LOWEST;
+        Ticket aloneAt = Ticket.LOWEST;
+
+        Entry(UUID boot, long bootNanos) {
+            this.boot = boot;
+            this.bootNanos = bootNanos;
+        }
+    }
+
+    /** @param nanos a monotonic clock */
+    public WitnessLedger(Supplier<UUID> randomIds, LongSupplier nanos) {
         this.randomIds = randomIds;
+        this.nanos = nanos;
     }
 
     public synchronized Grant ask(AskWitness ask) {
-        Standing standing = seats.get(ask.seat());
-        return new Grant(standing != null
-                && standing.heard().contains(ask.peerClusterId())
-                && ask.ticket().atLeast(standing.floor()));
+        Entry seat = seats.get(ask.seat());
+        return new Grant(seat != null
+                && ask.ticket().atLeast(seat.floor)
+                && seat.heard.replace(ask.peerClusterId(), nanos.getAsLong()) != null);
     }
 
     public synchronized Standing tell(TellWitness told) {
-        Standing before = seats.get(told.seat());
-        if (before == null) {
-            before = new Standing(randomIds.get(), Ticket.LOWEST, Set.of(), Ticket.LOWEST);
+        long now = nanos.getAsLong();
+        Entry seat = seats.computeIfAbsent(told.seat(), unknown -> new Entry(randomIds.get(), now));
+        seat.floor = seat.floor.max(told.floor());
+        if (told.alone()) {
+            seat.aloneAt = seat.aloneAt.max(told.floor());
         }
-        Set<String> heard = new HashSet<>(before.heard());
-        if (before.boot().equals(told.boot()) && heard.size() < CLUSTERS_PER_LINK) {
-            heard.add(told.clusterId());
+        if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK) {
+            seat.heard.putIfAbsent(told.clusterId(), seat.bootNanos);
         }
-        Standing after = new Standing(
-                before.boot(),
-                before.floor().max(told.floor()),
-                Set.copyOf(heard),
-                told.alone() ? before.aloneAt().max(told.floor()) : before.aloneAt());
-        seats.put(told.seat(), after);
         if (seats.size() > MAX_SEATS) {
             seats.remove(seats.keySet().iterator().next());
         }
-        return after;
+        long quietMs = (now - seat.heard.getOrDefault(told.clusterId(), seat.bootNanos)) / 1_000_000;
+        return new Standing(seat.boot, seat.floor, Set.copyOf(seat.heard.keySet()), seat.aloneAt, quietMs);
     }
 }

@@ -14,7 +14,8 @@ class WitnessLedgerTest {
     private static final Seat SEAT = new Seat(new UUID(1, 1), 0);
     private static final Ticket CURRENT = new Ticket(3, 1);
 
-    private final WitnessLedger ledger = new WitnessLedger(UUID::randomUUID);
+    private long millis = 1_000_000;
+    private final WitnessLedger ledger = new WitnessLedger(UUID::randomUUID, () -> millis * 1_000_000);
 
     @Test
     void grantsOnlyOnceTheOtherClusterHasIntroducedItselfToThisBoot() {
@@ -57,6 +58,21 @@ class WitnessLedgerTest {
         ledger.tell(new TellWitness(SEAT, "west", CURRENT, false, boot));
 
         assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
+    }
+
+    @Test
+    void isQuietSinceItsBootOrItsLastGrantToTheCallersPeer() {
+        assertThat(introduce(SEAT, "west").quietMs()).isZero();
+        introduce(SEAT, "east");
+        millis += 700;
+        assertThat(introduce(SEAT, "west").quietMs()).isEqualTo(700);
+
+        grantsToEast(SEAT, CURRENT);
+        millis += 300;
+        grantsToEast(SEAT, Ticket.LOWEST);
+        ledger.ask(new AskWitness(SEAT, "east", CURRENT));
+
+        assertThat(introduce(SEAT, "west").quietMs()).isEqualTo(300);
     }
 
     private Standing introduce(Seat seat, String cluster) {

@@ -36,12 +36,20 @@ class ScenarioTest {
     }
 
     @Test
-    void aFailoverOpensOneLeaseAfterItsOrderWithTheLeasesAlreadyInHand() {
+    void aFailoverOfARegionThatDiedALeaseAgoWaitsForNoTimer() {
         world.faults.kill(world.east);
+        world.clock.runFor(LeaseRules.WAIT.toMillis());
+
+        assertThat(timeUntilOpen(Kind.FAILOVER)).isLessThan(500);
+    }
+
+    @Test
+    void aFailoverOfALiveWriterOpensOneLeaseAfterItsOrderWithTheLeasesAlreadyInHand() {
+        world.network.cut("east", "west", 60_000);
 
         long millis = timeUntilOpen(Kind.FAILOVER);
 
-        assertThat(millis).isBetween(LeaseRules.LEASE.toMillis(), LeaseRules.WAIT.toMillis() + 400);
+        assertThat(millis).isBetween(LeaseRules.LEASE.toMillis() - 500, LeaseRules.WAIT.toMillis() + 400);
         assertThat(world.west.brokers)
                 .allMatch(broker ->
                         broker.acceptsWrites() == broker.view.link().phase().takesWrites());

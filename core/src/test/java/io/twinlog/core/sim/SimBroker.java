@@ -10,9 +10,7 @@ import io.twinlog.core.call.Network;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
-import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,8 +45,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     private final LeaseKeeper leases;
     private final Driver driver;
     private final Map<Class<?>, Route> routes = new HashMap<>();
-    private final long clockOrigin;
-    private final double clockRate;
+    private final NodeClock clock;
     private long wallClockError;
 
     /** Kafka lets a broker serve only once it has caught up with the metadata log. */
@@ -57,8 +54,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         this.cluster = cluster;
         this.id = id;
         view = cluster.image;
-        clockOrigin = world.random.nextLong();
-        clockRate = world.random.nextDouble(0.991, 1.009);
+        clock = new NodeClock(world);
         Network network = world.network.from(this);
         leases = new LeaseKeeper(network, this, this);
         driver = new Driver(network, this, this, this, world::randomId);
@@ -124,7 +120,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
 
     @Override
     public long nanos() {
-        return clockOrigin + (long) (world.clock.nanos() * clockRate);
+        return clock.nanos();
     }
 
     @Override
@@ -139,14 +135,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
 
     @Override
     public void schedule(Duration delay, Runnable task) {
-        long nanos = (long) (delay.toNanos() / clockRate) + 1;
-        if (world.weakened(Weakening.NO_WAIT)
-                && delay == LeaseRules.WAIT
-                && view.link().phase() == Phase.PROMOTING) {
-            long lastGrant = Math.max(cluster.lastGrantMillis, world.witnessOf(view.link()).lastGrantMillis);
-            nanos = Math.max(0, lastGrant + delay.toMillis() + 100 - world.clock.millis()) * 1_000_000;
-        }
-        world.clock.afterNanos(nanos, () -> run(task));
+        world.clock.afterNanos(clock.trueNanos(delay), () -> run(task));
     }
 
     /** Runs a task in this process: later if it is paused, and never if it is dead. */

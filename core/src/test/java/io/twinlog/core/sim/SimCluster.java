@@ -4,6 +4,8 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.lease.GrantReads;
+import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.Link;
@@ -33,9 +35,12 @@ final class SimCluster {
 
     long controllerDownUntil;
     long promotingSince;
-    long lastGrantMillis = Long.MIN_VALUE / 2;
     private final World world;
     private final DeletedLinks deleted = new DeletedLinks();
+    private final GrantReads grantReads = new GrantReads();
+    private int controllerEpoch;
+    private NodeClock controllerClock;
+    private boolean hasServedGrant;
     private int highestBand;
     private Image deposed;
     private long deposedUntil;
@@ -47,6 +52,7 @@ final class SimCluster {
     }
 
     void start() {
+        controllerClock = new NodeClock(world);
         BROKER_IDS.forEach(brokerId -> brokers.add(new SimBroker(world, this, brokerId)));
     }
 
@@ -66,11 +72,22 @@ final class SimCluster {
         controllerDownUntil = world.clock.millis() + outageMillis;
         deposed = image;
         deposedUntil = world.clock.millis() + 15_000;
-        lastGrantMillis = Long.MIN_VALUE / 2;
+        controllerEpoch++;
+        controllerClock = new NodeClock(world);
+        hasServedGrant = false;
     }
 
     Object serve(Call<?> call) {
+        grantReads.active(controllerEpoch, controllerClock.nanos());
+        if (call instanceof LeaseCalls.AskSinceGrant ask) {
+            return world.weakened(Weakening.ONLY_WITNESS_WAITED_OUT)
+                            || (world.weakened(Weakening.CONTROLLER_FORGETS_GRANTS) && !hasServedGrant)
+                    ? new LeaseCalls.Quiet(Long.MAX_VALUE)
+                    : grantReads.quiet(ask.link(), controllerClock.nanos());
+        }
         if (call instanceof Store.ReadLinks) {
+            grantReads.read(image.links(), controllerClock.nanos());
+            hasServedGrant |= link() != null && link().phase().mirrors();
             boolean stale = world.weakened(Weakening.DEPOSED_GRANTS)
                     && world.clock.millis() < deposedUntil
                     && world.random.nextBoolean();

@@ -10,7 +10,6 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.DriverCalls;
-import io.twinlog.core.lease.LeaseCalls;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -95,12 +94,10 @@ final class SimNetwork {
             between(
                     own.id,
                     peer.id,
-                    () -> enter(peer, call, (result, failure) -> {
-                        if (result instanceof LeaseCalls.Grant grant && grant.granted()) {
-                            peer.lastGrantMillis = world.clock.millis();
-                        }
-                        between(peer.id, own.id, () -> reply.accept(result, failure));
-                    }));
+                    () -> enter(
+                            peer,
+                            call,
+                            (result, failure) -> between(peer.id, own.id, () -> reply.accept(result, failure))));
         } else if (to instanceof Address.Controller) {
             within(caller, caller, () -> {
                 if (own.controllerAnswers()) {

@@ -3,6 +3,7 @@ package io.twinlog.core.sim;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
+import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.lease.LeaseCalls.TellWitness;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
@@ -14,10 +15,10 @@ import java.util.UUID;
 final class SimWitness {
     final String url;
     long downUntil;
-    long lastGrantMillis;
     private final World world;
     private final List<TellWitness> introductions = new ArrayList<>();
     private WitnessLedger ledger;
+    private boolean hasGranted;
 
     SimWitness(World world, String url) {
         this.world = world;
@@ -26,9 +27,9 @@ final class SimWitness {
     }
 
     void restart(long downMillis) {
-        ledger = new WitnessLedger(world::randomId);
+        ledger = new WitnessLedger(world::randomId, new NodeClock(world)::nanos);
         downUntil = world.clock.millis() + downMillis;
-        lastGrantMillis = Long.MIN_VALUE / 2;
+        hasGranted = false;
         if (!introductions.isEmpty() && world.random.nextBoolean()) {
             // The network may hold a copy of any message for any time.
             TellWitness old = introductions.get(world.random.nextInt(introductions.size()));
@@ -43,7 +44,7 @@ final class SimWitness {
     Object serve(Call<?> call) {
         if (call instanceof AskWitness ask) {
             Grant grant = ledger.ask(ask);
-            lastGrantMillis = grant.granted() ? world.clock.millis() : lastGrantMillis;
+            hasGranted |= grant.granted();
             return grant;
         }
         TellWitness told = (TellWitness) call;
@@ -58,7 +59,11 @@ final class SimWitness {
                 && world.sealedEarly.contains(told.floor())) {
             return ledger.tell(retold(told, Ticket.LOWEST, null));
         }
-        return ledger.tell(told);
+        Standing known = ledger.tell(told);
+        return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
+                        || (world.weakened(Weakening.WITNESS_FORGETS_GRANTS) && !hasGranted)
+                ? new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), Long.MAX_VALUE)
+                : known;
     }
 
     void sealEarly(SimCluster standby) {

@@ -16,8 +16,14 @@ enum Weakening {
     STALE_HELLO,
     /** The witness is sealed before the standby's own seal is committed, and not again. */
     WITNESS_SEALED_FIRST,
-    /** The wait counts from the last grant in memory, which a restart loses. */
-    NO_WAIT,
+    /** A restarted witness takes it that nothing was granted before its start. */
+    WITNESS_FORGETS_GRANTS,
+    /** A new controller takes it that nothing was granted before it took over. */
+    CONTROLLER_FORGETS_GRANTS,
+    /** The wait counts from the witness's last grant alone. */
+    ONLY_WITNESS_WAITED_OUT,
+    /** The wait counts from the standby's last grant alone. */
+    ONLY_STANDBY_WAITED_OUT,
     /** A deposed controller answers reads. */
     DEPOSED_GRANTS,
     /** A switchover takes a broker that does not answer to be fenced. */
