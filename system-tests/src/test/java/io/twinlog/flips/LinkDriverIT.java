@@ -135,6 +135,28 @@ class LinkDriverIT {
 
     @Test
     @Order(5)
+    void driversThatAreCutOffFromTheOtherSitesHoldUpNothing() {
+        List<Node> drivers = Stream.of(writer, standby)
+                .map(cluster -> sandbox.cluster(cluster).brokers().get(0))
+                .toList();
+        drivers.forEach(driver -> sandbox.isolate(driver.name()));
+        // A new topic has to cross too, and each of the two leads some of it at first.
+        Writes late = new Writes(sandbox, writer, "late");
+        late.createTopic(PARTITIONS, 3);
+        long last = late.awaitAccepted();
+
+        JsonNode report = soon().until(() -> sandbox.run(standby, "switchover"), run -> run.exitCode() == 0)
+                .json();
+
+        assertThat(report.path("partitions")).hasSize(2 * PARTITIONS);
+        assertThat(new Writes(sandbox, standby, "late").awaitAccepted()).isEqualTo(last + 1);
+        // That takes a recovery point of the new generation.
+        sandbox.awaitPromotable(writer);
+        drivers.forEach(driver -> sandbox.heal(driver.name()));
+    }
+
+    @Test
+    @Order(6)
     void aNewWitnessAndNewPatternsTakeOverAndThenTheLinkIsDeleted() {
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (WitnessServer witness = WitnessServer.start(anyPort, Map::of)) {

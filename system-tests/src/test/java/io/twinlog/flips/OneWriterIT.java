@@ -5,14 +5,25 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,6 +152,60 @@ class OneWriterIT {
         on(writer).assertStaysRefused();
         assertThat(on(standby).awaitAccepted()).isGreaterThan(first);
         assertThat(sandbox.twinlog(writer, "rejoin").path("generation")).isEqualTo(report.path("generation"));
+    }
+
+    @Test
+    void anOldWriterTakesOverAgainWithAllItsRecordsIfTheNewOneDiesBeforeItHasRejoined() throws Exception {
+        TopicPartition partition = new TopicPartition(TOPIC, 0);
+        Map<String, Object> settings =
+                sandbox.clientSettings(sandbox.cluster(writer).direct());
+        settings.put("transactional.id", "before-the-handover");
+        int next = sandbox.twinlog(writer, "status").path("generation").asInt() + 1;
+        long last;
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            last = producer.send(new ProducerRecord<>(TOPIC, "committed")).get().offset();
+            producer.sendOffsetsToTransaction(
+                    Map.of(partition, new OffsetAndMetadata(last, Optional.of(EpochBands.firstEpoch(next - 1)), "")),
+                    new ConsumerGroupMetadata("readers"));
+            producer.commitTransaction();
+        }
+        // A rejoin takes several round trips, and the new writer is killed before the first has ended.
+        sandbox.roundTrip(writer, standby, Duration.ofMillis(600));
+        CompletableFuture<CommandRun> switchover = CompletableFuture.supplyAsync(
+                () -> sandbox.run(standby, "switchover"), task -> new Thread(task).start());
+        Path log = sandbox.cluster(standby).brokers().get(0).output();
+        soon().pollInterval(Duration.ofMillis(10))
+                .until(() -> Files.readString(log).contains("phase=WRITING generation=" + next));
+        sandbox.kill(standby);
+        sandbox.roundTrip(writer, standby, Duration.ZERO);
+
+        assertThat(sandbox.twinlog(writer, "status").path("phase").asText()).isEqualTo("REJOINING");
+        assertThat(sandbox.run(writer, "failover").stderr()).contains("--vouch-peer-dead");
+        JsonNode report = sandbox.twinlog(writer, "failover", "--vouch-peer-dead");
+
+        assertThat(report.path("suffixes")).isEmpty();
+        assertThat(report.path("aborted_transactions")).isEmpty();
+        assertThat(report.at("/partitions/0/cut_offset").asLong())
+                .as("after the commit marker")
+                .isEqualTo(last + 2);
+        assertThat(on(writer).awaitAccepted()).isEqualTo(last + 2);
+        assertThat(readersOffsets().get(partition).offset()).isEqualTo(last);
+        sandbox.start(standby);
+        soon().until(() -> role(standby).equals("fenced"));
+        assertThat(sandbox.twinlog(standby, "rejoin").path("generation").asInt())
+                .isEqualTo(next + 1);
+        switchover.join();
+    }
+
+    private Map<TopicPartition, OffsetAndMetadata> readersOffsets() throws Exception {
+        try (Admin admin =
+                Admin.create(sandbox.clientSettings(sandbox.cluster(writer).direct()))) {
+            return admin.listConsumerGroupOffsets("readers")
+                    .partitionsToOffsetAndMetadata()
+                    .get();
+        }
     }
 
     private static Writes on(String cluster) {

@@ -60,6 +60,7 @@ public final class Broker implements LocalCluster {
     }
 
     void start() {
+        network.start();
         components.forEach(Component::start);
     }
 

@@ -1,6 +1,7 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.agent.Agent;
+import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.call.WitnessTransport;
 import io.twinlog.client.Carrier;
@@ -17,6 +18,7 @@ import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
+import io.twinlog.core.flip.PeerRoutes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,10 @@ public final class BrokerNetwork implements Network, AutoCloseable {
     private final Connections peers =
             new Connections(Dialer.of(() -> Agent.settings().peer()));
     private final Map<Address.Peer, ClusterClient> peerClients = new ConcurrentHashMap<>();
+    private final PeerRoutes routes;
+
+    /** To a broker of this cluster: passes a call on to the other one. */
+    record RelayToPeer(Address.Peer peer, Envelope call) implements Call<Reply> {}
 
     BrokerNetwork(Broker broker, BrokerServer server) {
         this.broker = broker;
@@ -58,10 +64,16 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                 config.saslMechanismInterBrokerProtocol());
         controllers = connections(
                 config, controller.securityProtocol(), controller.listenerName(), controller.saslMechanism());
+        routes = new PeerRoutes(this, broker.threads().loop("routes"), broker);
+        broker.calls().serve(RelayToPeer.class, Access.NODE, (call, caller) -> relay(call));
         broker.calls()
                 .forwardWith(envelope -> broker.isDriver()
                         ? Optional.empty()
                         : Optional.of(send(broker.view().driver(), envelope)));
+    }
+
+    void start() {
+        routes.start();
     }
 
     private static Connections connections(
@@ -103,8 +115,21 @@ public final class BrokerNetwork implements Network, AutoCloseable {
             return broker.service(WitnessTransport.class).call(witness, call, timeout);
         }
         if (to instanceof Address.Peer peer) {
-            return CompletableFuture.supplyAsync(
-                    () -> peer(peer).call(call, timeout), broker.threads().workers());
+            return route(routes.route(peer), call, timeout);
+        }
+        if (to instanceof Address.PeerVia via) {
+            return via.broker() == broker.brokerId()
+                    ? CompletableFuture.supplyAsync(
+                            () -> peer(via.peer()).call(call, timeout),
+                            broker.threads().workers())
+                    : route(
+                                    new Address.Broker(via.broker()),
+                                    new RelayToPeer(
+                                            via.peer(),
+                                            Envelope.of(
+                                                    call, timeout, via.peer().clusterId())),
+                                    timeout)
+                            .thenApply(reply -> reply.open(call));
         }
         Envelope envelope = Envelope.of(call, timeout, broker.clusterId());
         CompletableFuture<Reply> reply = to instanceof Address.Controller
@@ -115,6 +140,15 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                                 : broker.view().driver(),
                         envelope);
         return reply.thenApply(answer -> answer.open(call));
+    }
+
+    /** A broker dials only the addresses that its own metadata names. */
+    private Reply relay(RelayToPeer relay) {
+        if (broker.links().stream().noneMatch(link -> Address.peer(link.spec()).equals(relay.peer()))) {
+            throw new NoAnswer("broker " + broker.brokerId() + " has other settings");
+        }
+        return peer(relay.peer())
+                .withBroker(Duration.ofMillis(relay.call().timeoutMs()), to -> Carrier.send(peers, to, relay.call()));
     }
 
     private CompletableFuture<Reply> send(int brokerId, Envelope envelope) {

@@ -36,6 +36,7 @@ final class ControllerNode {
         serve(Store.ForgetNotes.class, store::forget);
         serve(ClosedListeners.ReopenListeners.class, call -> store.reopenListeners());
         serve(Store.RaiseEpochs.class, epochs::raise);
+        serve(Store.YieldLeaders.class, new Leaders(log)::move);
         serve(Store.BumpEpochs.class, epochs::bump);
         serve(ControllerCalls.MirrorAccess.class, access::apply);
         serveWrite(ControllerCalls.MirrorTopics.class, topics::apply);

@@ -190,9 +190,11 @@ final class ReplicaCoverage implements Coverage {
         if (WITHOUT_POINT && !Layout.isLog(partition)) {
             return EVERYTHING;
         }
-        if (!link.phase().writerSide() && point.generation() != link.generation() && !Layout.isLog(partition)) {
+        // A partition that is cut late belongs to the generation before the one that its link writes.
+        int followed = link.state().localBand() - 1;
+        if (point.generation() != followed && !Layout.isLog(partition)) {
             // Before a generation's first point, only what earlier generations wrote is settled.
-            return new Mark(Long.MAX_VALUE, EpochBands.firstEpoch(link.generation()) - 1, Long.MAX_VALUE);
+            return new Mark(Long.MAX_VALUE, EpochBands.firstEpoch(followed) - 1, Long.MAX_VALUE);
         }
         return mark == null ? Mark.START : mark;
     }

@@ -25,6 +25,9 @@ public sealed interface Address {
      */
     record Peer(List<String> bootstrap, @Nullable String clusterId) implements Address {}
 
+    /** The other cluster, as one broker of this one reaches it. A {@link Peer} is reached through whichever can. */
+    record PeerVia(int broker, Peer peer) implements Address {}
+
     record Witness(String url) implements Address {}
 
     static Peer peer(LinkSpec link) {

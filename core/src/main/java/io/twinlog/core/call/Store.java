@@ -40,6 +40,12 @@ public interface Store {
     /** Lifts each leader epoch of the link that is below its local band into it. Repeating it changes nothing. */
     record RaiseEpochs(LinkVersion link) implements Call<Done> {}
 
+    /**
+     * Moves what a broker leads for a link to replicas that are in sync, on one of the given brokers. It moves as many as
+     * fit one batch.
+     */
+    record YieldLeaders(LinkVersion link, int from, Set<Integer> to) implements Call<Done> {}
+
     /** Raises leader epochs by one, so that readers notice a truncation. Skips a partition whose epoch has moved on. */
     record BumpEpochs(List<Bump> partitions) implements Call<Done> {}
 

@@ -92,12 +92,15 @@ final class FlipOrders {
 
     /** The witness is asked first: once the standby has sealed there is no way back, and no way on without it. */
     private CompletableFuture<Progress> failover(Link link, Order order, Operator.StartFlip call) {
-        boolean underWay = link.phase() == Phase.PROMOTING && !call.dryRun();
+        Order stored = link.state().order();
+        boolean underWay = (link.phase() == Phase.PROMOTING || (stored != null && stored.vouched())) && !call.dryRun();
         Progress begun = begun(link, link.generation() + 1);
         if (underWay && !(call.vouchPeerDead() && waitsForWitness(link))) {
             return completedFuture(begun);
         }
-        if (!underWay) {
+        if (link.state().justHandedOver() && !call.dryRun()) {
+            checkGenerationsLeft(link);
+        } else if (!underWay) {
             checkStandby(link);
         }
         CompletableFuture<Boolean> peerAnswers = call.vouchPeerDead() ? peerAnswers(link) : completedFuture(false);
@@ -107,8 +110,11 @@ final class FlipOrders {
                         : peerAnswers.thenApply(answers -> vouch(link, order, obstacle.get(), call, answers)))
                 .thenCompose(allowed -> call.dryRun()
                         ? DryRuns.promotion(site, link, allowed)
-                        : site.commit(Transitions.seal(link, checked(link, allowed)))
-                                .thenApply(stored -> begun));
+                        : site.commit(
+                                        link.phase() == Phase.REJOINING
+                                                ? Transitions.takeBack(link, checked(link, allowed))
+                                                : Transitions.seal(link, checked(link, allowed)))
+                                .thenApply(committed -> begun));
     }
 
     private static boolean waitsForWitness(Link link) {
@@ -118,7 +124,7 @@ final class FlipOrders {
 
     /** Why only the operator's word could make this failover safe. */
     private CompletableFuture<Optional<String>> failoverObstacle(Link link) {
-        if (link.phase() == Phase.FOLLOWING && !link.state().promotable()) {
+        if (link.phase().mirrors() && !link.state().promotable()) {
             return completedFuture(Optional.of("its writer has not armed this standby"));
         }
         return pilots.contacts(link).tellWitness(link).handle((standing, failure) -> {
@@ -127,6 +133,9 @@ final class FlipOrders {
             }
             if (pilots.contacts(link).witnessesDiffer()) {
                 return Optional.of("its writer was last seen using another witness");
+            }
+            if (standing.floor().generation() > link.generation() + 1) {
+                return Optional.of("the other cluster has since begun a later generation");
             }
             return link.state().ticket().atLeast(standing.aloneAt())
                     ? Optional.empty()
@@ -229,6 +238,10 @@ final class FlipOrders {
         if (link.phase() != Phase.FOLLOWING) {
             throw Words.notWriting(link);
         }
+        checkGenerationsLeft(link);
+    }
+
+    private static void checkGenerationsLeft(Link link) {
         if (link.generation() >= EpochBands.LAST_GENERATION) {
             throw new Refusal("Link '" + link.name() + "' has used all " + EpochBands.LAST_GENERATION
                     + " generations; move its traffic to new topics in a new link.");

@@ -30,6 +30,10 @@ final class Rejoin {
     /** It waits for the writer to open, so that its epoch jump does not slow the brokers that redirect clients. */
     CompletableFuture<Link> run() {
         LinkVersion at = link.at();
+        Order order = link.state().order();
+        if (order != null && order.vouched()) {
+            return endOwnGeneration(job).thenCompose(ended -> job.commit(Transitions.seal(link, order)));
+        }
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
                         && job.contacts.peerIs(peer -> peer.inOffice() && peer.generation() == link.generation()))

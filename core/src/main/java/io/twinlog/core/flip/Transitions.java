@@ -36,8 +36,10 @@ import org.jspecify.annotations.Nullable;
  * DEPOSED                    REJOINING  the operator's rejoin; it takes the writer's generation
  * REJOINING                  FOLLOWING  it has reconciled, and holds a usable point
  * FOLLOWING                  REJOINING  the link's topics or groups changed
+ * FOLLOWING                  REJOINING  it missed a handover, which the old writer has since taken back
  * FOLLOWING, DEPOSED         REJOINING  topics leave the link, or it is deleted: their copies are cut first
  * FOLLOWING                  PROMOTING  the writer handed over, or the operator's failover: the seal
+ * REJOINING                  PROMOTING  it handed over, and the operator vouches that the new writer is dead
  * PROMOTING                  WRITING    the cuts are made and no old lease is left; the generation rises
  *
  * The writer's arming: ANNOUNCING -> SOLO -> ARMING -> ARMED -> DISARMING -> ANNOUNCING.
@@ -84,9 +86,14 @@ final class Transitions {
                 .because("the standby holds the final point");
     }
 
+    /** A cluster that has just handed over holds a whole copy. It ends its own generation, and then seals. */
+    static Move takeBack(Link link, Order vouched) {
+        return new Draft(link, REJOINING).order(vouched).because("failover by " + vouched.orderedBy());
+    }
+
     /** Also from PROMOTING, where the operator's word takes the place of a witness that was lost half-way. */
     static Move seal(Link link, Order order) {
-        return new Draft(link, FOLLOWING, PROMOTING)
+        return new Draft(link, link.state().justHandedOver() && order.vouched() ? REJOINING : FOLLOWING, PROMOTING)
                 .phase(PROMOTING)
                 .arming(Arming.SOLO)
                 .order(order)
@@ -220,8 +227,17 @@ final class Transitions {
         if (own.phase() == FOLLOWING
                 && peer.generation() == own.generation() + 1
                 && peer.phase().mirrors()
-                && order != null) {
+                && order != null
+                && !order.vouched()) {
             return Optional.of(seal(link, order));
+        }
+        if (peer.state().inOffice() && peer.generation() > own.generation()) {
+            return Optional.of(new Draft(link, REJOINING, FOLLOWING)
+                    .phase(REJOINING)
+                    .begin(peer.generation())
+                    .copySettings(peer)
+                    .order(null)
+                    .because("the writer has taken back a handover"));
         }
         return peer.state().inOffice() && peer.generation() == own.generation()
                 ? copyWriter(link, peer)

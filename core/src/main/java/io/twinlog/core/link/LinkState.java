@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import io.twinlog.core.report.FlipReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,11 @@ public record LinkState(
     /** Whether this cluster is cutting copies that leave the link. Its recovery point stands still meanwhile. */
     public boolean releasing() {
         return change != null && !phase.writerSide();
+    }
+
+    /** Whether this cluster gave up writing in a switchover, and so lacks nothing of earlier generations. */
+    public boolean justHandedOver() {
+        return phase == Phase.REJOINING && change == null && order != null && order.kind() != FlipReport.Kind.REJOIN;
     }
 
     public boolean promotable() {

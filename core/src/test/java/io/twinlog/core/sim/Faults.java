@@ -20,6 +20,7 @@ final class Faults {
                 this::cutLine,
                 this::cutRegionsApart,
                 this::cutRegionsApart,
+                this::loseLinesInTurn,
                 this::restartWitness,
                 this::restartWitness,
                 this::strandBroker,
@@ -97,6 +98,22 @@ final class Faults {
         long millis = until("the regions are cut apart") - world.clock.millis();
         world.network.cut("east", "west", millis);
         world.network.cut("west", "east", millis);
+    }
+
+    /** A region's leases then come from the standby alone, until that line goes too, and maybe its controller. */
+    private void loseLinesInTurn() {
+        SimCluster cluster = world.anyCluster();
+        world.network.cut(
+                cluster.id, anyWitness().url, until(cluster.id + " loses its witness") - world.clock.millis());
+        world.clock.after(world.random.nextInt(6000), () -> {
+            if (!world.calm) {
+                cutRegionsApart();
+                if (world.random.nextBoolean()) {
+                    cluster.peer().changeController(world.random.nextInt(300));
+                }
+                world.clock.after(world.random.nextInt(1000), world.operator::act);
+            }
+        });
     }
 
     private void restartWitness() {

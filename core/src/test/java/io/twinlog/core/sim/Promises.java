@@ -53,6 +53,7 @@ final class Promises {
     int highestGeneration;
     int switchovers;
     int failovers;
+    int takenBack;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
     boolean oneWriterWaived;
 
@@ -127,6 +128,9 @@ final class Promises {
             opened(cluster, was, cuts(after));
         } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.FOLLOWING) {
             REJOIN_STEPS.forEach(step -> require(Invariant.RECONCILED_BEFORE_FOLLOWING, cluster, was, step));
+        } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.PROMOTING) {
+            takenBack++;
+            require(Invariant.RECONCILED_BEFORE_FOLLOWING, cluster, was, Steps.RetireTransactions.class);
         } else if (cuts(before) != null
                 && !cuts(after)
                         .positions()

@@ -31,27 +31,33 @@ class ProtocolSimulationTest {
         LongAdder switchovers = new LongAdder();
         LongAdder failovers = new LongAdder();
 
+        LongAdder takenBack = new LongAdder();
         List<String> broken = LongStream.range(0, SEEDS)
                 .parallel()
                 .mapToObj(seed -> {
                     Promises promises = new World(seed, Weakening.NONE, null).run();
                     switchovers.add(promises.switchovers);
                     failovers.add(promises.failovers);
+                    takenBack.add(promises.takenBack);
                     return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
                 })
                 .filter(Objects::nonNull)
                 .toList();
 
-        System.out.printf("%d seeds, %s switchovers, %s failovers%n", SEEDS, switchovers, failovers);
+        System.out.printf(
+                "%d seeds, %s switchovers, %s failovers, %s handovers taken back%n",
+                SEEDS, switchovers, failovers, takenBack);
         assertThat(broken).isEmpty();
         assertThat(switchovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
+        assertThat(takenBack.sum()).isPositive();
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void findsTwoWritersWhenOneRuleIsWeakened(Weakening weakening) {
         assertThat(LongStream.range(0, SEEDS_TO_FIND_A_WEAKENING)
+                        .parallel()
                         .mapToObj(seed -> new World(seed, weakening, null).run().violation)
                         .anyMatch(violation -> violation != null && violation.invariant() == Invariant.ONE_WRITER))
                 .isTrue();

@@ -150,6 +150,33 @@ class ScenarioTest {
         assertThat(timeUntilOpen(Kind.FAILOVER)).isLessThan(5000);
     }
 
+    @Test
+    void driversThatReachNoOtherSiteKeepTheirLeasesAndSwitchOverThroughOtherBrokers() {
+        world.east.brokers.get(0).confinedUntil = Long.MAX_VALUE;
+        world.west.brokers.get(0).confinedUntil = Long.MAX_VALUE;
+        world.clock.runFor(6000);
+
+        assertThat(world.east.brokers).allMatch(SimBroker::acceptsWrites);
+        assertThat(timeUntilOpen(Kind.SWITCHOVER)).isLessThan(1500);
+        runUntil(() -> world.east.link().state().promotable());
+    }
+
+    @Test
+    void anOldWriterTakesBackAHandoverThatTheDeadStandbyNeverHeardOf() {
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.east.link().phase() == Phase.REJOINING);
+        world.faults.kill(world.west);
+        world.clock.runFor(500);
+
+        world.network.enter(world.east, new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true), (ok, no) -> {});
+        runUntil(() -> world.east.brokers.stream().allMatch(SimBroker::acceptsWrites));
+        world.faults.revive(world.west);
+
+        runUntil(() -> world.west.link().generation() == world.east.link().generation()
+                && world.west.link().state().promotable());
+        assertThat(world.promises.violation).isNull();
+    }
+
     private long timeUntilOpen(Kind kind) {
         long start = world.clock.millis();
         order(world.west, kind, 30_000);

@@ -8,6 +8,7 @@ import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.flip.Driver;
+import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.link.Link;
@@ -41,6 +42,8 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     /** Until then it reaches only its own cluster. */
     long confinedUntil;
 
+    final PeerRoutes peerRoutes;
+
     private final World world;
     private final LeaseKeeper leases;
     private final Driver driver;
@@ -56,10 +59,12 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         view = cluster.image;
         clock = new NodeClock(world);
         Network network = world.network.from(this);
+        peerRoutes = new PeerRoutes(network, this, this);
         leases = new LeaseKeeper(network, this, this);
         driver = new Driver(network, this, this, this, world::randomId);
         driver.serveOn(this);
         serve(LeaseCalls.AskStandby.class, Driver.Audience.NODE_AT_ANY_BROKER, (ask, by) -> leases.grant(ask));
+        peerRoutes.start();
         leases.start();
         driver.start();
     }

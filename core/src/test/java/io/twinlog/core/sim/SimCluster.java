@@ -159,6 +159,9 @@ final class SimCluster {
             world.note(() -> id + " stores " + (next == null ? "no link" : next.state()));
             world.promises.stored(this, before, image);
             world.faults.onTransition();
+            if (next != null && next.state().justHandedOver() && before.link().phase() == Phase.FENCED) {
+                world.handedOverTo(peer());
+            }
         }
     }
 

@@ -77,8 +77,19 @@ final class SimNetwork {
 
     private void send(SimBroker caller, Address to, Call<?> call, BiConsumer<Object, Throwable> reply) {
         SimCluster own = caller.cluster;
+        if (to instanceof Address.Peer peer) {
+            send(caller, caller.peerRoutes.route(peer), call, reply);
+            return;
+        }
+        if (to instanceof Address.PeerVia via && via.broker() != caller.id) {
+            SimBroker fellow = own.brokers.get(via.broker());
+            BiConsumer<Object, Throwable> back =
+                    (result, failure) -> fellow.run(() -> within(fellow, caller, () -> reply.accept(result, failure)));
+            within(caller, fellow, () -> fellow.run(() -> send(fellow, via, call, back)));
+            return;
+        }
         if (world.clock.millis() < caller.confinedUntil
-                && (to instanceof Address.Witness || to instanceof Address.Peer)) {
+                && (to instanceof Address.Witness || to instanceof Address.PeerVia)) {
             return;
         }
         if (to instanceof Address.Witness address) {
@@ -89,7 +100,7 @@ final class SimNetwork {
                     between(witness.url, own.id, () -> reply.accept(result, null));
                 }
             });
-        } else if (to instanceof Address.Peer) {
+        } else if (to instanceof Address.PeerVia) {
             SimCluster peer = own.peer();
             between(
                     own.id,

@@ -40,6 +40,7 @@ final class World {
     final Set<Ticket> sealedEarly = new HashSet<>();
     boolean calm;
 
+    private boolean handoverIsFatal;
     private final Weakening weakening;
     private final Consumer<String> trace;
     private final Map<String, Object> decoded = new HashMap<>();
@@ -76,10 +77,9 @@ final class World {
         operator.start();
         clock.after(pick(0, 5000, 5000), faults::start);
         if (random.nextInt(6) == 0) {
-            clock.after(random.nextLong(STORM_MILLIS), () -> {
-                operator.mourned = anyCluster();
-                faults.disaster(operator.mourned);
-            });
+            clock.after(random.nextLong(STORM_MILLIS), () -> disaster(anyCluster()));
+        } else {
+            handoverIsFatal = random.nextInt(20) == 0;
         }
         clock.runFor(STORM_MILLIS);
         if (promises.violation == null) {
@@ -87,6 +87,21 @@ final class World {
         }
         promises.checkAtEnd();
         return promises;
+    }
+
+    /** In some runs the new writer dies with the witness around the moment at which it opens. */
+    void handedOverTo(SimCluster writer) {
+        if (handoverIsFatal) {
+            handoverIsFatal = false;
+            clock.after(random.nextInt(400), () -> disaster(writer));
+        }
+    }
+
+    private void disaster(SimCluster cluster) {
+        if (!calm) {
+            operator.mourned = cluster;
+            faults.disaster(cluster);
+        }
     }
 
     private void heal() {
