@@ -48,6 +48,9 @@ public final class BrokerNetwork implements Network, AutoCloseable {
             new Connections(Dialer.of(() -> Agent.settings().peer()));
     private final Map<Address.Peer, ClusterClient> peerClients = new ConcurrentHashMap<>();
     private final PeerRoutes routes;
+    private final ThreadLocal<Encoded> lastEncoded = new ThreadLocal<>();
+
+    private record Encoded(Call<?> call, Envelope envelope) {}
 
     /** To a broker of this cluster: passes a call on to the other one. */
     record RelayToPeer(Address.Peer peer, Envelope call) implements Call<Reply> {}
@@ -131,7 +134,7 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                                     timeout)
                             .thenApply(reply -> reply.open(call));
         }
-        Envelope envelope = Envelope.of(call, timeout, broker.clusterId());
+        Envelope envelope = encode(call, timeout);
         CompletableFuture<Reply> reply = to instanceof Address.Controller
                 ? send(controllers, controllerEndpoint(), envelope)
                 : send(
@@ -140,6 +143,16 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                                 : broker.view().driver(),
                         envelope);
         return reply.thenApply(answer -> answer.open(call));
+    }
+
+    /** A round sends one call to every broker in a row, and it may have a row for each partition. */
+    private Envelope encode(Call<?> call, Duration timeout) {
+        Encoded last = lastEncoded.get();
+        if (last == null || last.call() != call || last.envelope().timeoutMs() != timeout.toMillis()) {
+            last = new Encoded(call, Envelope.of(call, timeout, broker.clusterId()));
+            lastEncoded.set(last);
+        }
+        return last.envelope();
     }
 
     /** A broker dials only the addresses that its own metadata names. */

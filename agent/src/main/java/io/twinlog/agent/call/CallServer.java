@@ -9,6 +9,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.store.Packet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -85,6 +86,10 @@ public final class CallServer {
             throw new IllegalStateException(
                     "Two calls are named " + route.type().getSimpleName());
         }
+    }
+
+    public List<Class<?>> served() {
+        return routes.values().stream().<Class<?>>map(Route::type).toList();
     }
 
     /** @param forward passes a call to the driver; empty if this broker is the driver */

@@ -97,6 +97,7 @@ final class LinkStore {
         write(StateCodec.changes(log.quorum().settings(LinkView.STATE), commit), batch);
         if (!Objects.equals(current, next)) {
             write(closedListeners().after(current, next), batch);
+            log.hurry();
         }
         return new Store.Committed(true, next);
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.controller.TwinlogQuorum;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ final class MetadataLog {
 
     // Only the controller's thread uses these.
     private boolean inOwnOperation;
+    private boolean urgent;
     private Map<String, String> decodedFrom = Map.of();
     private List<Link> decoded = List.of();
 
@@ -44,23 +46,32 @@ final class MetadataLog {
     /** Completes once the operation's records are committed. If it throws, nothing is written. */
     <T> CompletableFuture<Written<T>> write(String name, Function<Batch, T> operation) {
         CompletableFuture<T> answer = new CompletableFuture<>();
-        return quorum.write("twinlog" + name, QUEUE_TIMEOUT, () -> {
-                    inOwnOperation = true;
-                    try {
-                        Batch batch = new Batch();
-                        answer.complete(operation.apply(batch));
-                        return batch.records();
-                    } catch (RuntimeException | LinkageError e) {
-                        if (!(e instanceof Refusal || e instanceof NoAnswer)) {
-                            LOG.error("Twinlog operation failed: operation={}", name, e);
-                        }
-                        answer.completeExceptionally(e);
-                        return List.of();
-                    } finally {
-                        inOwnOperation = false;
-                    }
-                })
+        return quorum.write("twinlog" + name, QUEUE_TIMEOUT, () -> plan(name, operation, answer), () -> urgent)
                 .thenCompose(offset -> answer.thenApply(value -> new Written<>(value, offset)));
+    }
+
+    private <T> List<ApiMessageAndVersion> plan(
+            String name, Function<Batch, T> operation, CompletableFuture<T> answer) {
+        inOwnOperation = true;
+        try {
+            urgent = links().stream().anyMatch(link -> link.state().order() != null);
+            Batch batch = new Batch();
+            answer.complete(operation.apply(batch));
+            return batch.records();
+        } catch (RuntimeException | LinkageError e) {
+            if (!(e instanceof Refusal || e instanceof NoAnswer)) {
+                LOG.error("Twinlog operation failed: operation={}", name, e);
+            }
+            answer.completeExceptionally(e);
+            return List.of();
+        } finally {
+            inOwnOperation = false;
+        }
+    }
+
+    /** Has this operation's records written at once, as all are while a link is flipping here. */
+    void hurry() {
+        urgent = true;
     }
 
     /** Whether Kafka is planning records for Twinlog, rather than for a client. */

@@ -10,11 +10,18 @@ import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Reply;
+import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.Driver;
+import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.store.Json;
 import io.twinlog.witness.WitnessClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -60,6 +67,20 @@ public final class Protocol implements Component {
     public void beforeMetadata(LinkView previous, LinkView view) {
         leases.metadataChanged();
         driver.metadataChanged();
+        if (previous.links().isEmpty() && !view.links().isEmpty()) {
+            broker.threads().workers().execute(this::prepareCodecs);
+        }
+    }
+
+    /** Most steps are first called in a flip, where each would wait for its types to be inspected. */
+    private void prepareCodecs() {
+        for (Class<?> call : broker.calls().served()) {
+            if (call.getEnclosingClass() == Steps.class || call.getEnclosingClass() == DriverCalls.class) {
+                Json.prepare(Json.BINARY, call);
+                Json.prepare(Json.BINARY, Reply.answerType(call));
+            }
+        }
+        List.of(Cuts.class, Event.class).forEach(stored -> Json.prepare(Json.TEXT, stored));
     }
 
     private void reloadCertificates() {

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.common.Uuid;
@@ -25,6 +26,8 @@ import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.placement.PartitionAssignment;
 import org.apache.kafka.metadata.placement.PlacementSpec;
+import org.apache.kafka.raft.RaftClient;
+import org.apache.kafka.raft.TwinlogRaft;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 
 /**
@@ -35,11 +38,13 @@ public final class TwinlogQuorum {
     private final QuorumController controller;
     private final FeatureControlManager features;
     private final ProducerIdControlManager producerIds;
+    private final RaftClient<?> raft;
 
     public TwinlogQuorum(QuorumController controller) {
         this.controller = controller;
         this.features = field("featureControl", FeatureControlManager.class);
         this.producerIds = field("producerIdControlManager", ProducerIdControlManager.class);
+        this.raft = field("raftClient", RaftClient.class);
     }
 
     private <T> T field(String name, Class<T> type) {
@@ -56,9 +61,13 @@ public final class TwinlogQuorum {
         return controller;
     }
 
-    /** Appends the records as one batch, and completes with the offset of the last once it is committed. */
+    /**
+     * Appends the records as one batch, and completes with the offset of the last once it is committed.
+     *
+     * @param urgent asked after the append: whether to skip Kafka's linger
+     */
     public CompletableFuture<Long> write(
-            String name, Duration queueTimeout, Supplier<List<ApiMessageAndVersion>> records) {
+            String name, Duration queueTimeout, Supplier<List<ApiMessageAndVersion>> records, BooleanSupplier urgent) {
         AtomicLong lastOffset = new AtomicLong();
         OptionalLong deadline = OptionalLong.of(controller.time().nanoseconds() + queueTimeout.toNanos());
         return controller
@@ -71,6 +80,9 @@ public final class TwinlogQuorum {
                     @Override
                     public void processBatchEndOffset(long offset) {
                         lastOffset.set(offset);
+                        if (urgent.getAsBoolean()) {
+                            TwinlogRaft.flush(raft, controller.time().milliseconds());
+                        }
                     }
                 })
                 .thenApply(committed -> lastOffset.get());

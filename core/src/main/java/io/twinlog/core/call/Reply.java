@@ -21,6 +21,10 @@ public record Reply(byte @Nullable [] body, @Nullable String error, boolean refu
         }
     };
 
+    public static Class<?> answerType(Class<?> call) {
+        return ANSWER_TYPES.get(call);
+    }
+
     public static Reply of(Object answer) {
         return new Reply(Packet.write(answer), null, false);
     }
@@ -35,6 +39,6 @@ public record Reply(byte @Nullable [] body, @Nullable String error, boolean refu
         if (body == null) {
             throw refused ? Unsupported.orOther(String.valueOf(error)) : new NoAnswer(String.valueOf(error));
         }
-        return (R) Packet.read(body, ANSWER_TYPES.get(call.getClass()));
+        return (R) Packet.read(body, answerType(call.getClass()));
     }
 }

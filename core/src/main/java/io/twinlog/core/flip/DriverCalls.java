@@ -50,8 +50,15 @@ public interface DriverCalls {
     /** To the writer: begins a switchover, or finds one under way. */
     record BeginHandover(Link standby, Order order, boolean dryRun) implements Call<News> {}
 
-    /** To the standby: returns when it holds the fenced writer's term and settings, and everything up to the point. */
-    record CatchUp(Link writer, Positions point) implements Call<Done> {}
+    /** To the standby: returns when it holds the fenced writer's term, settings, topics and permissions. */
+    record MatchTopics(Link writer) implements Call<Done> {}
+
+    /**
+     * To the standby: returns when it holds everything up to the point.
+     *
+     * @param topicsApart false if this stands for a {@link MatchTopics} too
+     */
+    record CatchUp(Link writer, Positions point, boolean topicsApart) implements Call<Done> {}
 
     /** To any broker of this cluster. */
     record RelayToWitness(LeaseCalls.TellWitness call) implements Call<LeaseCalls.Standing> {}

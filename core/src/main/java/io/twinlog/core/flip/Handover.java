@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The writer's half of a switchover: DRAINING, then FENCED, then handed over or reopened. */
 final class Handover {
@@ -50,12 +53,15 @@ final class Handover {
     }
 
     private CompletableFuture<Link> handOver() {
+        // No topic changes from here on, so the standby matches them while the final point is taken.
+        // If that fails, as with release 0.1.0, it does so while it catches up.
+        CompletableFuture<Boolean> topics = job.call(
+                        Address.peer(link.spec()), new DriverCalls.MatchTopics(link), Site.QUICK)
+                .handle((matched, failure) -> failure == null);
         return job.phase("fence", "fencing the writer's brokers", this::fence)
                 .thenCompose(fenced -> job.phase("final_point", "taking the final point", this::finalPoint))
-                .thenCompose(point -> job.phase(
-                        "catch_up",
-                        "waiting for the standby to catch up",
-                        () -> job.call(Address.peer(link.spec()), new DriverCalls.CatchUp(link, point), Site.LONG)))
+                .thenCompose(point ->
+                        job.phase("catch_up", "waiting for the standby to catch up", () -> catchUp(point, topics)))
                 .thenCompose(caughtUp -> job.commit(
                         Transitions.handOver(link, order.withPhases(job.timeline.phaseMs())),
                         () -> Logbook.note(
@@ -85,6 +91,16 @@ final class Handover {
     private CompletableFuture<Positions> finalPoint() {
         return Rounds.askAll(job.site, new Steps.FlushCommits(link.at()), Site.QUICK)
                 .thenCompose(flushed -> job.call(Address.DRIVER, new Steps.TakeFinalPoint(link.at()), Site.LONG));
+    }
+
+    private CompletableFuture<Done> catchUp(Positions point, CompletableFuture<Boolean> matched) {
+        Function<Boolean, CompletableFuture<Done>> ask =
+                apart -> job.call(Address.peer(link.spec()), new DriverCalls.CatchUp(link, point, apart), Site.LONG);
+        return matched.getNow(true)
+                ? ask.apply(true)
+                        .thenCompose(
+                                adopted -> matched.thenCompose(ok -> ok ? completedFuture(adopted) : ask.apply(false)))
+                : ask.apply(false);
     }
 
     private void reopen() {

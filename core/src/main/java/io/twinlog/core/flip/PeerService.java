@@ -155,22 +155,33 @@ final class PeerService {
         }
     }
 
-    /** Taking the writer's term changes the standby's version, so that comes before the step that names the version. */
+    /** Topics, settings and grants that changed just before the fence must cross over too. */
+    CompletableFuture<Done> matchTopics(Link writer) {
+        return inStepWith(writer)
+                .thenCompose(
+                        standby -> site.call(Address.DRIVER, new Steps.ReconcileTopics(standby.at(), false), Site.LONG))
+                .thenApply(matched -> Done.DONE);
+    }
+
     CompletableFuture<Done> catchUp(DriverCalls.CatchUp call) {
-        LinkState writer = call.writer().state();
-        UUID id = own(call.writer()).spec().id();
+        return inStepWith(call.writer())
+                .thenCompose(standby ->
+                        site.call(Address.DRIVER, new Steps.AdoptFinalPoint(standby.at(), call.point()), Site.LONG))
+                .thenCombine(
+                        call.topicsApart() ? completedFuture(Done.DONE) : matchTopics(call.writer()),
+                        (adopted, matched) -> adopted);
+    }
+
+    /** Taking the writer's term changes the standby's version, so that comes before any step that names the version. */
+    private CompletableFuture<Link> inStepWith(Link fenced) {
+        LinkState writer = fenced.state();
+        UUID id = own(fenced).spec().id();
         Predicate<LinkState> inStep = state -> state.phase() == Phase.FOLLOWING
                 && state.ticket().equals(writer.ticket())
                 && state.agreement().revision() == writer.agreement().revision();
-        return site.await(() -> site.sees(id, inStep), Site.QUICK).thenCompose(waited -> {
-            Link standby = site.link(id)
-                    .filter(link -> inStep.test(link.state()))
-                    .orElseThrow(() -> new NoAnswer("the standby is not following this switchover"));
-            // Topics, settings and grants that changed just before the fence must cross over too.
-            return site.call(Address.DRIVER, new Steps.AdoptFinalPoint(standby.at(), call.point()), Site.LONG)
-                    .thenCombine(
-                            site.call(Address.DRIVER, new Steps.ReconcileTopics(standby.at(), false), Site.LONG),
-                            (adopted, topics) -> adopted);
-        });
+        return site.await(() -> site.sees(id, inStep), Site.QUICK)
+                .thenApply(waited -> site.link(id)
+                        .filter(link -> inStep.test(link.state()))
+                        .orElseThrow(() -> new NoAnswer("the standby is not following this switchover")));
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
@@ -123,7 +124,14 @@ final class Pilot {
             flushing = true;
             times.opening()
                     .thenCompose(timed -> Logbook.flush(site, site.link(id).orElse(link), archive, times))
-                    .whenComplete((done, failure) -> flushing = false);
+                    .whenComplete((done, failure) -> {
+                        flushing = false;
+                        if (failure != null && Futures.cause(failure) instanceof Site.Overtaken) {
+                            site.link(id)
+                                    .filter(now -> !now.at().equals(link.at()))
+                                    .ifPresent(this::flush);
+                        }
+                    });
         }
     }
 }

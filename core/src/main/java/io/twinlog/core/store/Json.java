@@ -22,6 +22,12 @@ public final class Json {
                 .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
     }
 
+    /** Does the work of a type's first use. */
+    public static void prepare(ObjectMapper mapper, Class<?> type) {
+        mapper.readerFor(type);
+        mapper.writerFor(type);
+    }
+
     public static String write(Object value) {
         try {
             return TEXT.writeValueAsString(value);
