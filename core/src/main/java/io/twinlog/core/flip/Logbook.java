@@ -48,7 +48,9 @@ final class Logbook {
     }
 
     /** The report is stored without its list of cuts, which {@link Cuts} holds in less space. */
-    Logbook report(FlipReport report) {
+    Logbook report(FlipReport whole, ReportSlices slices) {
+        FlipReport report = slices.names().isEmpty() ? whole : Reports.withoutLists(whole);
+        attachments.putAll(slices.attachments(site, link));
         attachments.put(REPORT, Json.write(report));
         String kind = Words.of(report.kind());
         String summary = (report.kind() == FlipReport.Kind.REJOIN ? "Became the standby" : "Became the writer")
@@ -95,8 +97,9 @@ final class Logbook {
                         && !cuts.pending().isEmpty());
     }
 
-    /** A stored report with its list of cuts. */
-    static FlipReport complete(Site site, Link link, FlipReport stored) {
+    /** A stored report with all its lists. */
+    static FlipReport complete(Site site, Link link, FlipReport abridged) {
+        FlipReport stored = ReportSlices.whole(site, link, abridged);
         return site.cluster
                 .attachment(link.name(), Cuts.KEY, Cuts.class)
                 .filter(cuts -> cuts.generation() == stored.generation() && stored.kind() != FlipReport.Kind.REJOIN)
@@ -116,7 +119,7 @@ final class Logbook {
                     event.generation(),
                     event.kind(),
                     event.summary(),
-                    event.ranges(),
+                    report == null ? event.ranges() : report.suffixes(),
                     report)));
         }
         return site.onLoop(Futures.all(written)).thenCompose(all -> site.store(link.at(), link, Map.of(OUTBOX, "")));

@@ -14,6 +14,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -58,12 +59,9 @@ final class Promotion {
                 .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
-                    return fenced.thenApply(safe -> cuts);
-                })
-                .thenCompose(cuts -> commit(
-                        Transitions.open(link),
-                        cuts,
-                        Reports.of(link, order, generation, false, found, job.timeline.whole())));
+                    FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
+                    return commit(Transitions.open(link), cuts, report, fenced.thenApply(safe -> job.timeline.whole()));
+                });
     }
 
     /**
@@ -80,7 +78,8 @@ final class Promotion {
                         .thenCompose(settled -> commit(
                                 Transitions.cutLate(link),
                                 cuts,
-                                Reports.of(link, order, report.generation(), false, found, report.phaseMs()))));
+                                Reports.of(link, order, report.generation(), false, found, Map.of()),
+                                completedFuture(report.phaseMs()))));
     }
 
     /**
@@ -156,9 +155,15 @@ final class Promotion {
         return job.retry(() -> enough.isDone() ? enough : round.get()).applyToEither(job.sleep(LIMIT), done -> done);
     }
 
-    private CompletableFuture<Link> commit(Transitions.Move move, Cuts cuts, FlipReport report) {
-        return job.commit(
-                move,
-                () -> new Logbook(job.site, link).cuts(cuts).report(report).attachments());
+    /** @param timed the phases, once the move is due */
+    private CompletableFuture<Link> commit(
+            Transitions.Move move, Cuts cuts, FlipReport report, CompletableFuture<Map<String, Long>> timed) {
+        return ReportSlices.store(job, report)
+                .thenCompose(slices -> timed.thenCompose(phases -> job.commit(
+                        move,
+                        () -> new Logbook(job.site, link)
+                                .cuts(cuts)
+                                .report(report.withPhases(phases), slices)
+                                .attachments())));
     }
 }

@@ -94,9 +94,12 @@ final class Rejoin {
                             && event.kind().equals("truncation"))
                     .forEach(event -> found.suffixes.addAll(event.ranges()));
             FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.whole());
-            return job.commit(
-                    Transitions.follow(link),
-                    () -> new Logbook(job.site, link).report(report).attachments());
+            return ReportSlices.store(job, report)
+                    .thenCompose(slices -> job.commit(
+                            Transitions.follow(link),
+                            () -> new Logbook(job.site, link)
+                                    .report(report, slices)
+                                    .attachments()));
         });
     }
 }

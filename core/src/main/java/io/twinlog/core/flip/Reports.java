@@ -40,6 +40,23 @@ final class Reports {
                 order.kind() == FlipReport.Kind.FAILOVER ? found.gaps : List.of());
     }
 
+    static FlipReport withoutLists(FlipReport report) {
+        return new FlipReport(
+                report.link(),
+                report.kind(),
+                report.generation(),
+                report.dryRun(),
+                report.orderedBy(),
+                report.vouched(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                report.phaseMs(),
+                null);
+    }
+
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
         List<FlipReport.PartitionCut> partitions = new ArrayList<>();
         List<String> pending = new ArrayList<>();

@@ -33,7 +33,8 @@ final class Upkeep {
     CompletableFuture<?> run() {
         Logbook.unfinishedCuts(job.site, link)
                 .ifPresent(cuts -> Logbook.lastReport(job.site, link)
-                        .ifPresent(report -> new Promotion(job).finish(cuts, report)));
+                        .ifPresent(
+                                report -> new Promotion(job).finish(cuts, ReportSlices.whole(job.site, link, report))));
         Change change = state.change();
         if (change == null) {
             return arm();

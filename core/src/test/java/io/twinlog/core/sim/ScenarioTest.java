@@ -8,10 +8,12 @@ import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.report.Suffix;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -175,6 +177,32 @@ class ScenarioTest {
         runUntil(() -> world.west.link().generation() == world.east.link().generation()
                 && world.west.link().state().promotable());
         assertThat(world.promises.violation).isNull();
+    }
+
+    @Test
+    void aReportTooLargeForOneCommitStopsNeitherAFailoverNorItsRejoin() {
+        world.steps.suffixes = IntStream.range(0, 100_000)
+                .mapToObj(index -> new Suffix("payments", index, 1_000_000, 1_000_100))
+                .toList();
+        world.steps.leaderlessUntil = world.clock.millis() + 8000;
+        world.faults.kill(world.east);
+        timeUntilOpen(Kind.FAILOVER);
+        world.faults.revive(world.east);
+        world.clock.runFor(10_000);
+        order(world.east, Kind.REJOIN, 0);
+        runUntil(() -> world.east.link().state().promotable());
+
+        for (SimCluster cluster : List.of(world.east, world.west)) {
+            assertThat(cluster.history.values())
+                    .filteredOn(event -> event.report() != null)
+                    .singleElement()
+                    .matches(event -> event.report().suffixes().equals(world.steps.suffixes)
+                            && event.ranges().equals(world.steps.suffixes));
+        }
+        world.steps.suffixes = List.of();
+        order(world.east, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.west.link().state().promotable());
+        assertThat(world.east.image.attachments().keySet()).containsExactlyInAnyOrder("report", "cuts");
     }
 
     private long timeUntilOpen(Kind kind) {

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 /** A controller with its metadata log, and three brokers. */
 final class SimCluster {
     static final Set<Integer> BROKER_IDS = new TreeSet<>(Set.of(0, 1, 2));
+    private static final int MAX_BATCH_CHARS = 6 << 20;
 
     final String id;
     final List<SimBroker> brokers = new ArrayList<>();
@@ -101,6 +102,9 @@ final class SimCluster {
     }
 
     private Store.Committed commit(Store.CommitLink commit) {
+        if (commit.attachments().values().stream().mapToInt(String::length).sum() > MAX_BATCH_CHARS) {
+            throw new Refusal("The change does not fit one batch of the metadata log.");
+        }
         Link before = link();
         boolean expected =
                 before == null ? commit.expected().version() == 0 : before.at().equals(commit.expected());

@@ -14,6 +14,7 @@ import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.PartitionLag;
+import io.twinlog.core.report.Suffix;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ final class SimSteps {
     private final World world;
     /** Until then the last partition has no leader on either cluster. */
     long leaderlessUntil;
+    /** What each cut and each rejoin drops. */
+    List<Suffix> suffixes = List.of();
 
     SimSteps(World world) {
         this.world = world;
@@ -96,11 +99,11 @@ final class SimSteps {
             led.removeIf(index ->
                     isLeaderless(index) || (cut.only() != null && !cut.only().contains(partition(index))));
             int old = link.state().ticket().generation() - 1;
-            return new Steps.Cut(positions(led, world.promises.copied(old)), List.of(), List.of());
+            return new Steps.Cut(positions(led, world.promises.copied(old)), List.of(), suffixes);
         }
         if (call instanceof Steps.ReconcileTopics || call instanceof Steps.ReconcilePartitions) {
             Set<PartitionId> done = led.stream().map(SimSteps::partition).collect(Collectors.toSet());
-            return new Steps.Reconciled(done, List.of());
+            return new Steps.Reconciled(done, suffixes);
         }
         if (call instanceof Steps.AwaitUsablePoint && !writerIsOpen(broker.cluster.peer(), link)) {
             throw SimNetwork.SILENCE;
