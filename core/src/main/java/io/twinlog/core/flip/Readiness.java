@@ -15,14 +15,27 @@ import java.util.concurrent.CompletableFuture;
 final class Readiness {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
+    /** The standby creates and fills this many in about a second, so an application that makes topics is no obstacle. */
+    private static final int MOST_MISSING_PARTITIONS = 500;
+
     private Readiness() {}
 
     /** What is in the way but may pass. What will not pass by waiting is refused. */
     static CompletableFuture<Optional<String>> obstacle(Site site, Link link, Contacts contacts, Order order) {
-        CompletableFuture<?> topics = site.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), true), TIMEOUT);
+        CompletableFuture<Steps.Reconciled> topics =
+                site.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), true), TIMEOUT);
         CompletableFuture<LinkStatus> status = site.call(Address.DRIVER, new Operator.Status(link.name()), TIMEOUT);
         return contacts.require(link, "if its region is lost, run 'twinlog failover'")
-                .thenCompose(news -> topics.thenCombine(status, (matching, known) -> behind(known, order)));
+                .thenCompose(news -> topics.thenCombine(
+                        status, (writers, known) -> missing(writers, known).or(() -> behind(known, order))));
+    }
+
+    private static Optional<String> missing(Steps.Reconciled writers, LinkStatus status) {
+        int missing = writers.done().size() - status.partitions();
+        return missing > MOST_MISSING_PARTITIONS
+                ? Optional.of("The standby has yet to create " + missing + " of the writer's partitions; "
+                        + "wait until 'twinlog status' shows them.")
+                : Optional.empty();
     }
 
     private static Optional<String> behind(LinkStatus status, Order order) {

@@ -205,6 +205,18 @@ class ScenarioTest {
         assertThat(world.east.image.attachments().keySet()).containsExactlyInAnyOrder("report", "cuts");
     }
 
+    @Test
+    void aSwitchoverPausesNoWriteWhileTheStandbyLacksManyPartitions() {
+        world.steps.unsynced = 20_000;
+        long version = world.east.link().state().version();
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        world.clock.runFor(5000);
+        assertThat(world.east.link().state().version()).isEqualTo(version);
+
+        world.steps.unsynced = 0;
+        runUntil(() -> world.west.link().phase() == Phase.WRITING);
+    }
+
     private long timeUntilOpen(Kind kind) {
         long start = world.clock.millis();
         order(world.west, kind, 30_000);

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Stands in for the components that serve the driver's steps. A partition, and a coordinator's partition, is led by the
@@ -33,6 +34,8 @@ final class SimSteps {
     private final World world;
     /** Until then the last partition has no leader on either cluster. */
     long leaderlessUntil;
+    /** How many partitions the writer has beyond those that the standby has. */
+    int unsynced;
     /** What each cut and each rejoin drops. */
     List<Suffix> suffixes = List.of();
 
@@ -103,6 +106,7 @@ final class SimSteps {
         }
         if (call instanceof Steps.ReconcileTopics || call instanceof Steps.ReconcilePartitions) {
             Set<PartitionId> done = led.stream().map(SimSteps::partition).collect(Collectors.toSet());
+            IntStream.range(0, unsynced).forEach(index -> done.add(partition(PARTITIONS + index)));
             return new Steps.Reconciled(done, suffixes);
         }
         if (call instanceof Steps.AwaitUsablePoint && !writerIsOpen(broker.cluster.peer(), link)) {
