@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
@@ -95,11 +96,11 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                         if (failure == null) {
                             answer.complete(value);
                         } else {
-                            answer.completeExceptionally(known(failure));
+                            answer.completeExceptionally(known(call, failure));
                         }
                     });
         } catch (RuntimeException e) {
-            answer.completeExceptionally(known(e));
+            answer.completeExceptionally(known(call, e));
         }
         return answer;
     }
@@ -109,7 +110,10 @@ public final class BrokerNetwork implements Network, AutoCloseable {
         return Futures.await(call(to, call, timeout));
     }
 
-    private static RuntimeException known(Throwable failure) {
+    private static RuntimeException known(Call<?> call, Throwable failure) {
+        if (Futures.cause(failure) instanceof TimeoutException) {
+            return new NoAnswer(call.getClass().getSimpleName() + " did not finish in time");
+        }
         return Futures.cause(failure) instanceof Refusal refusal ? refusal : new NoAnswer(Futures.message(failure));
     }
 
@@ -133,6 +137,9 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                                                     call, timeout, via.peer().clusterId())),
                                     timeout)
                             .thenApply(reply -> reply.open(call));
+        }
+        if (to instanceof Address.Driver && broker.isDriver()) {
+            return broker.calls().runOwn(call, new Caller("Broker:" + broker.brokerId(), null));
         }
         Envelope envelope = encode(call, timeout);
         CompletableFuture<Reply> reply = to instanceof Address.Controller

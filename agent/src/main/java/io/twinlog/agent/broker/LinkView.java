@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.image.MetadataImage;
@@ -31,11 +32,14 @@ public final class LinkView {
     private final Map<String, String> settings;
     private final List<Link> links;
     private final Membership membership;
+    private final Map<String, Covered> topicsByLink;
     private final Map<String, Optional<Decoded>> attachments = new ConcurrentHashMap<>();
     private final Map<String, Decoded> lastDecoded;
     private final int driver;
 
-    private record Decoded(String json, Object value) {}
+    private record Decoded(List<String> pieces, Object value) {}
+
+    private record Covered(List<TopicImage> byName, Map<UUID, TopicImage> byId) {}
 
     /** Indexes into the list of links. */
     private record Membership(Map<String, Integer> byTopic, Map<String, Integer> byShadow) {}
@@ -47,12 +51,18 @@ public final class LinkView {
                 ? previous.settings
                 : image.configs().configMapForResource(STATE);
         links = previous != null && sameSettings ? previous.links : StateCodec.links(settings);
+        boolean samePatterns = previous != null && previous.specs().equals(specs());
+        var topics = image.topics().topicsByName();
+        // Deleted topics stay in it, so it starts afresh when they are half of it.
         membership = previous != null
-                        && previous.image.topics().topicsByName()
-                                == image.topics().topicsByName()
-                        && previous.specs().equals(specs())
+                        && samePatterns
+                        && previous.membership.byTopic().size() <= 2 * topics.size()
                 ? previous.membership
                 : new Membership(new ConcurrentHashMap<>(), shadows());
+        topicsByLink =
+                previous != null && samePatterns && previous.image.topics().topicsByName() == topics
+                        ? previous.topicsByLink
+                        : new ConcurrentHashMap<>();
         lastDecoded = previous == null ? new ConcurrentHashMap<>() : previous.lastDecoded;
         lastDecoded.keySet().removeIf(key -> !StateCodec.hasAttachment(settings, key));
         driver = image.cluster().brokers().values().stream()
@@ -141,6 +151,23 @@ public final class LinkView {
 
     /** The topics that a link covers, by name. */
     public List<TopicImage> topics(Link link) {
+        return covered(link).byName();
+    }
+
+    /** Null unless the link covers it. */
+    public @Nullable TopicImage topic(Link link, UUID id) {
+        return covered(link).byId().get(id);
+    }
+
+    private Covered covered(Link link) {
+        return topicsByLink.computeIfAbsent(link.name(), name -> {
+            List<TopicImage> topics = findTopics(link);
+            return new Covered(
+                    topics, topics.stream().collect(Collectors.toMap(topic -> id(topic.id()), topic -> topic)));
+        });
+    }
+
+    private List<TopicImage> findTopics(Link link) {
         return image.topics().topicsByName().values().stream()
                 .filter(topic -> {
                     Link owner = linkOfTopic(topic.name());
@@ -156,13 +183,13 @@ public final class LinkView {
         return attachments
                 .computeIfAbsent(
                         key,
-                        unused -> StateCodec.attachment(settings, link, name)
-                                .map(json -> lastDecoded.compute(
+                        unused -> StateCodec.pieces(settings, link, name)
+                                .map(pieces -> lastDecoded.compute(
                                         key,
-                                        (same, last) ->
-                                                last != null && last.json().equals(json)
-                                                        ? last
-                                                        : new Decoded(json, Json.read(json, type)))))
+                                        (same, last) -> last != null
+                                                        && last.pieces().equals(pieces)
+                                                ? last
+                                                : new Decoded(pieces, Json.read(String.join("", pieces), type)))))
                 .map(decoded -> type.cast(decoded.value()));
     }
 

@@ -48,8 +48,8 @@ public final class CallServer {
 
     private record Route<C, R>(
             Class<C> type, Access access, boolean onDriver, Handler<C, CompletableFuture<R>> handler) {
-        CompletableFuture<Reply> run(Envelope envelope, Caller caller) throws Exception {
-            return handler.handle(Packet.read(envelope.body(), type), caller).thenApply(Reply::of);
+        CompletableFuture<R> run(Object call, Caller caller) throws Exception {
+            return handler.handle(type.cast(call), caller);
         }
     }
 
@@ -118,7 +118,7 @@ public final class CallServer {
 
     private Caller authorize(Envelope envelope, Request request, AuthHelper auth) {
         String principal = request.context().principal().toString();
-        Access access = envelope.onBehalfOf() == null ? route(envelope).access() : Access.NODE;
+        Access access = envelope.onBehalfOf() == null ? route(envelope.type()).access() : Access.NODE;
         if (!auth.authorize(request.context(), access.operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
             throw new Refusal(principal + " may not do this; grant it " + access.operation + " on the cluster.");
         }
@@ -130,8 +130,8 @@ public final class CallServer {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         try {
             workers.execute(() -> runInShare(envelope, caller)
-                    .whenComplete(
-                            (answer, failure) -> reply.complete(failure == null ? answer : failed(envelope, failure))));
+                    .whenComplete((answer, failure) ->
+                            reply.complete(failure == null ? answer : Reply.failed(logged(envelope.type(), failure)))));
         } catch (RejectedExecutionException e) {
             reply.complete(Reply.failed(new NoAnswer("the node is too busy or is stopping")));
         }
@@ -141,13 +141,34 @@ public final class CallServer {
                 TimeUnit.MILLISECONDS);
     }
 
+    /** Runs this node's own call here, without the encoding that takes longer than most work on every partition. */
+    @SuppressWarnings("unchecked")
+    public <R> CompletableFuture<R> runOwn(Call<R> call, Caller caller) {
+        String type = call.getClass().getSimpleName();
+        CompletableFuture<R> answer = new CompletableFuture<>();
+        workers.execute(() -> {
+            try {
+                route(type).run(call, caller).whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        answer.complete((R) value);
+                    } else {
+                        answer.completeExceptionally(logged(type, failure));
+                    }
+                });
+            } catch (Exception | LinkageError e) {
+                answer.completeExceptionally(logged(type, e));
+            }
+        });
+        return answer;
+    }
+
     private CompletableFuture<Reply> run(Envelope envelope, Caller caller) {
         try {
             if (envelope.clusterId() != null && !envelope.clusterId().equals(clusterId)) {
                 throw new Refusal("Cluster " + clusterId + " answers at the address of cluster " + envelope.clusterId()
                         + "; correct the address with 'link alter'.");
             }
-            Route<?, ?> route = route(envelope);
+            Route<?, ?> route = route(envelope.type());
             // One hop only: two brokers may each take the other for the driver.
             if (route.onDriver() && envelope.onBehalfOf() == null) {
                 var passed = toDriver.apply(new Envelope(
@@ -156,7 +177,7 @@ public final class CallServer {
                     return passed.get();
                 }
             }
-            return route.run(envelope, caller);
+            return route.run(Packet.read(envelope.body(), route.type()), caller).thenApply(Reply::of);
         } catch (Exception | LinkageError e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -175,23 +196,23 @@ public final class CallServer {
                 looking.computeIfPresent(caller.principal(), (principal, count) -> count == 1 ? null : count - 1));
     }
 
-    private Route<?, ?> route(Envelope envelope) {
-        Route<?, ?> route = routes.get(String.valueOf(envelope.type()));
+    private Route<?, ?> route(String type) {
+        Route<?, ?> route = routes.get(String.valueOf(type));
         if (route == null) {
-            throw Unsupported.by("node", envelope.type(), "give the address of a broker, or upgrade Twinlog on it");
+            throw Unsupported.by("node", type, "give the address of a broker, or upgrade Twinlog on it");
         }
         return route;
     }
 
-    private static Reply failed(Envelope envelope, Throwable failure) {
+    private static Throwable logged(String type, Throwable failure) {
         Throwable cause = Futures.cause(failure);
         if (!(cause instanceof Refusal
                 || cause instanceof NoAnswer
                 || cause instanceof TimeoutException
                 || cause instanceof InterruptedException
                 || cause instanceof org.apache.kafka.common.errors.ApiException)) {
-            LOG.error("The call {} failed", envelope.type(), cause);
+            LOG.error("The call {} failed", type, cause);
         }
-        return Reply.failed(cause);
+        return cause;
     }
 }

@@ -83,8 +83,7 @@ record ImageLayout(LinkView view, Link link) implements Layout {
                 return log(shadow);
             }
         }
-        TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(partition.topic()));
-        return topic != null && isLinked(topic.name()) ? topic : null;
+        return view.topic(link, partition.topic());
     }
 
     private @Nullable TopicImage log(Shadow shadow) {

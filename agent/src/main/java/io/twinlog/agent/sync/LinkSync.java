@@ -9,6 +9,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Catalog;
 import io.twinlog.core.sync.Names;
@@ -49,8 +50,11 @@ final class LinkSync {
     private WriterCatalog.@Nullable Offer offer;
     private @Nullable String digest;
     private @Nullable Inputs settled;
+    private @Nullable Planned planned;
     private long settledNanos;
     private volatile Set<String> deleted = Set.of();
+
+    private record Planned(LinkSpec link, WriterCatalog.Offer writer, long revision, TopicPlan plan) {}
 
     private record Inputs(@Nullable String digest, long revision) {}
 
@@ -119,7 +123,19 @@ final class LinkSync {
     }
 
     TopicPlan plan(Link link, WriterCatalog.Offer writer) {
-        MetadataImage image = metadata.seen().image();
+        LocalMetadata.Seen seen = metadata.seen();
+        Planned last = planned;
+        if (last == null
+                || last.writer() != writer
+                || last.revision() != seen.revision()
+                || !last.link().equals(link.spec())) {
+            last = new Planned(link.spec(), writer, seen.revision(), plan(link, writer, seen.image()));
+            planned = last;
+        }
+        return last.plan();
+    }
+
+    private TopicPlan plan(Link link, WriterCatalog.Offer writer, MetadataImage image) {
         Catalog standby = metadata.catalog(
                 image,
                 topic -> link.spec().coversTopic(topic) && writer.covered().matches(topic));

@@ -8,6 +8,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.sync.Catalog;
@@ -39,7 +40,7 @@ final class LocalMetadata {
     private final Broker broker;
     private volatile Seen seen;
 
-    /** @param revision changes with anything that is synced, but not with a link's attachments, which change all the time */
+    /** @param revision changes with anything that is synced, but not with a link's phase or attachments */
     record Seen(LinkView view, long revision) {
         MetadataImage image() {
             return view.image();
@@ -57,12 +58,18 @@ final class LocalMetadata {
                 || delta.aclsDelta() != null
                 || delta.clientQuotasDelta() != null
                 || delta.scramDelta() != null
-                || !view.links().equals(seen.view().links())
+                || !roles(view).equals(roles(seen.view()))
                 || (delta.configsDelta() != null
                         && !Set.of(LinkView.STATE)
                                 .containsAll(delta.configsDelta().changes().keySet()));
         seen = new Seen(view, seen.revision() + (changed ? 1 : 0));
         notifyAll();
+    }
+
+    /** A switchover changes its link's state several times, and each catalog made anew would lengthen its pause. */
+    private static Map<LinkSpec, Integer> roles(LinkView view) {
+        return view.links().stream()
+                .collect(Collectors.toMap(Link::spec, link -> link.state().localBand()));
     }
 
     Seen seen() {

@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
@@ -9,6 +10,7 @@ import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.report.FlipReport;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,8 @@ import java.util.function.Consumer;
 
 /** Makes a cluster in REJOINING a whole standby: an old writer, or the standby of a new or widened link. */
 final class Rejoin {
+    private static final long LONGEST_HEAD_START_MS = 1000;
+
     private final Job job;
     private final Link link;
     private final Driver.Archive archive;
@@ -27,7 +31,7 @@ final class Rejoin {
         this.archive = archive;
     }
 
-    /** It waits for the writer to open, so that its epoch jump does not slow the brokers that redirect clients. */
+    /** It lets the writer open and clients cross, so that its epoch jump does not slow the brokers that redirect clients. */
     CompletableFuture<Link> run() {
         LinkVersion at = link.at();
         Order order = link.state().order();
@@ -37,7 +41,8 @@ final class Rejoin {
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
                         && job.contacts.peerIs(peer -> peer.inOffice() && peer.generation() == link.generation()))
-                .thenCompose(open -> endOwnGeneration(job))
+                .thenCompose(open -> job.sleep(link.state().justHandedOver() ? clientsHeadStart() : Duration.ZERO))
+                .thenCompose(crossed -> endOwnGeneration(job))
                 .thenCompose(ended -> job.phase(
                         "topics",
                         "matching the writer's topics",
@@ -53,6 +58,14 @@ final class Rejoin {
                         "catching up to a recovery point",
                         () -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(at), Site.LONG)))
                 .thenCompose(usable -> follow());
+    }
+
+    /** The jump's work grows with the partitions, and a link with few has no need to be unprotected for longer. */
+    private Duration clientsHeadStart() {
+        int partitions = job.site.cluster.topics(link.name()).stream()
+                .mapToInt(LocalCluster.Topic::partitions)
+                .sum();
+        return Duration.ofMillis(Math.min(LONGEST_HEAD_START_MS, partitions / 2));
     }
 
     /** Leaves nothing running of what this cluster did as the writer. */

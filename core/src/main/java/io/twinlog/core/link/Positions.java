@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A position for each of many partitions. It is encoded as a few numbers a partition, grouped by topic. */
@@ -51,7 +50,7 @@ public final class Positions {
 
     @JsonValue
     List<Rows> pack() {
-        return Rows.pack(new TreeMap<>(byPartition), at -> List.of(at.offset(), (long) at.leaderEpoch()));
+        return Rows.pack(byPartition, at -> List.of(at.offset(), (long) at.leaderEpoch()));
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -56,12 +56,17 @@ public final class StateCodec {
     }
 
     public static Optional<String> attachment(Map<String, String> settings, String link, String name) {
-        StringBuilder json = new StringBuilder();
+        return pieces(settings, link, name).map(pieces -> String.join("", pieces));
+    }
+
+    /** Unlike the joined text, they are quick to compare with those of an earlier image. */
+    public static Optional<List<String>> pieces(Map<String, String> settings, String link, String name) {
+        List<String> pieces = new ArrayList<>();
         String piece;
-        for (int i = 0; (piece = settings.get(key(link, name, i))) != null; i++) {
-            json.append(piece);
+        while ((piece = settings.get(key(link, name, pieces.size()))) != null) {
+            pieces.add(piece);
         }
-        return json.isEmpty() ? Optional.empty() : Optional.of(json.toString());
+        return pieces.stream().allMatch(String::isEmpty) ? Optional.empty() : Optional.of(pieces);
     }
 
     /** @param path the link's name, a slash and the attachment's name */
