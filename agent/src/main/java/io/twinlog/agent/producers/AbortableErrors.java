@@ -52,13 +52,21 @@ final class AbortableErrors {
         LinkView view = broker.view();
         for (TopicProduceResponse topic : ((ProduceResponse) response).data().responses()) {
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
-                if (isFatal(partition.errorCode())
-                        && softens(request, view.linkOfTopic(Acknowledgements.topicName(view, topic)))) {
-                    partition.setErrorCode(Errors.TRANSACTION_ABORTABLE.code()).setErrorMessage(null);
+                Errors softer = softer(request, partition.errorCode());
+                if (softer != null && softens(request, view.linkOfTopic(Acknowledgements.topicName(view, topic)))) {
+                    partition.setErrorCode(softer.code()).setErrorMessage(null);
                 }
             }
         }
         return response;
+    }
+
+    /** "Out of order" ends librdkafka, which after "unknown producer" aborts and numbers its batches anew. */
+    private static @Nullable Errors softer(Request request, short error) {
+        if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code() && !SequenceGaps.isJava(request.context())) {
+            return Errors.UNKNOWN_PRODUCER_ID;
+        }
+        return isFatal(error) ? Errors.TRANSACTION_ABORTABLE : null;
     }
 
     private AbstractResponse committed(Request request, AbstractResponse response) {

@@ -1,5 +1,16 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.producers.LateRetries.Retry;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Sequences.Place;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -25,38 +36,51 @@ import org.apache.kafka.storage.internals.log.VerificationStateEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an idempotent producer go on after a failover has lost batches that it saw acknowledged.
+ * Keeps an idempotent producer's batches whole and in order across a flip.
  *
- * <p>It may skip forward once in each partition: while its last batch there is from an earlier generation. The log itself
- * says so, on any replica and after any number of flips. The danger is to take batch n + 1 for the gap while n is still
- * to be retried, so the gap is never crossed on a connection that had a batch refused. The Java client may have n on its
- * way to the old cluster meanwhile; it is told that the batch is out of order, and starts a new epoch by itself.
+ * <p>A failover may lose batches that it saw acknowledged, so it may skip forward once in each partition: while it has no
+ * batch of this generation there. The log itself says so, on any replica and after any number of flips. The danger is to
+ * take batch n + 1 for the gap while n is still to be retried, so the gap is never crossed on a connection that had a batch
+ * refused. The Java client may have n on its way to the old cluster meanwhile; it is told that the batch is out of order,
+ * and starts a new epoch by itself. Kafka lets an unknown producer start anywhere, which has the same danger.
  */
 public final class SequenceGaps implements Component {
     private static final int MAX_REMEMBERED = 200_000;
     private static final String JAVA_CLIENT = "apache-kafka-java";
+    /** Longer than any request to the old writer stays unanswered. */
+    private static final long CROSSING_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private static final Consumer<PartitionProduceResponse> OUT_OF_ORDER =
+            answer -> answer.setErrorCode(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
 
     private final Broker broker;
+    private final LateRetries lateRetries;
     /** A batch outside any transaction is appended by the thread that took its request. */
     private final ThreadLocal<RequestContext> sender = new ThreadLocal<>();
 
-    private final Recent<Lane, Trouble> troubles = new Recent<>(MAX_REMEMBERED);
+    /** Where a batch was refused, and those behind it may already be on their way. */
+    private final Recent<Lane, Boolean> refused = new Recent<>(MAX_REMEMBERED);
+    /** What the refusal in the making stands for. Kafka would log "out of order" with a stack trace. */
+    private final Recent<Lane, Consumer<PartitionProduceResponse>> meanings = new Recent<>(MAX_REMEMBERED);
     /** On a new connection, the client starts again from its first batch. */
     private final Recent<String, Boolean> toClose = new Recent<>(MAX_REMEMBERED);
 
-    private record Lane(String connection, TopicPartition partition) {}
+    private volatile long promotedNanos = System.nanoTime();
 
-    private enum Trouble {
-        /** A batch was refused, and those behind it may already be on their way. */
-        REFUSED,
-        /** The refusal in the making stands for "out of order", which Kafka would log with a stack trace. */
-        OUT_OF_ORDER
-    }
+    private record Lane(String connection, TopicPartition partition) {}
 
     public SequenceGaps(Broker broker) {
         this.broker = broker;
+        lateRetries = new LateRetries(broker.threads().loop("late-retries"));
         broker.requests().before(ApiKeys.PRODUCE, this::taken);
         broker.requests().after(ApiKeys.PRODUCE, this::answered);
+    }
+
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        if (previous.links().stream().anyMatch(link -> link.phase() == Phase.PROMOTING)) {
+            promotedNanos = System.nanoTime();
+        }
     }
 
     /** Runs under the log's lock, after Kafka has found that the batch is no duplicate. */
@@ -66,37 +90,88 @@ public final class SequenceGaps implements Component {
             @Nullable VerificationStateEntry verification,
             short epoch,
             int firstSequence) {
-        Broker broker = Broker.running();
-        boolean transactional =
-                verification != null || last.currentTxnFirstOffset().isPresent();
-        if (broker == null || transactional || last.producerEpoch() < 0) {
-            return false;
-        }
         int lastSequence = Sequences.NONE;
         for (BatchMetadata batch : last.batchMetadata()) {
             lastSequence = batch.lastSeq();
         }
-        return Sequences.skipsForward(last.producerEpoch(), lastSequence, epoch, firstSequence)
-                && broker.service(SequenceGaps.class).mayCross(partition, last.lastDataOffset());
-    }
-
-    private boolean mayCross(TopicPartition partition, long lastOffset) {
-        Link link = broker.view().linkOfTopic(partition.topic());
-        RequestContext client = sender.get();
-        if (link == null || client == null || !Handover.wasPromoted(broker.view(), link)) {
+        Place place = Sequences.place(last.producerEpoch(), lastSequence, epoch, firstSequence);
+        Broker broker = Broker.running();
+        Link link = place == Place.ORDINARY || broker == null
+                ? null
+                : broker.view().linkOfTopic(partition.topic());
+        if (broker == null || link == null) {
             return false;
         }
-        UnifiedLog log = broker.server().replicaManager().localLogOrException(partition);
-        int lastLeaderEpoch = log.leaderEpochCache().epochForOffset(lastOffset).orElse(-1);
+        SequenceGaps gaps = broker.service(SequenceGaps.class);
+        if (verification != null || last.currentTxnFirstOffset().isPresent()) {
+            gaps.checkTransactional(link, last);
+            return false;
+        }
+        if (place == Place.BEHIND) {
+            gaps.answerIfStored(link, new Retry(partition, link.generation(), last.producerId(), epoch, firstSequence));
+            return false;
+        }
+        return gaps.mayCross(link, partition, last);
+    }
+
+    /** Later on, an unknown producer is one whose state has expired, and the refusal would cost it an abort. */
+    private void checkTransactional(Link link, ProducerStateEntry last) {
+        if (last.producerEpoch() == Sequences.NONE
+                && System.nanoTime() - promotedNanos < CROSSING_NANOS
+                && Handover.wasPromoted(broker.view(), link)) {
+            throw new OutOfOrderSequenceException("The producer's first batch must come first.");
+        }
+    }
+
+    private void answerIfStored(Link link, Retry retry) {
+        RequestContext client = sender.get();
+        if (client == null || !Handover.wasPromoted(broker.view(), link)) {
+            return;
+        }
+        CompletableFuture<Optional<RecordBatch>> search = lateRetries.find(log(retry.partition()), retry);
+        if (search.isDone() && !search.isCompletedExceptionally()) {
+            meanings.put(
+                    new Lane(client.connectionId, retry.partition()),
+                    search.join().map(SequenceGaps::stored).orElse(OUT_OF_ORDER));
+        }
+        throw new NotLeaderOrFollowerException("This batch may have been stored before the flip.");
+    }
+
+    private static Consumer<PartitionProduceResponse> stored(RecordBatch batch) {
+        return answer -> answer.setErrorCode(Errors.NONE.code())
+                .setErrorMessage(null)
+                .setBaseOffset(batch.baseOffset())
+                .setLogAppendTimeMs(
+                        batch.timestampType() == TimestampType.LOG_APPEND_TIME
+                                ? batch.maxTimestamp()
+                                : RecordBatch.NO_TIMESTAMP);
+    }
+
+    private boolean mayCross(Link link, TopicPartition partition, ProducerStateEntry last) {
+        RequestContext client = sender.get();
+        // The fence refuses batches on a link's first writer too.
+        boolean unknown = last.producerEpoch() == Sequences.NONE;
+        if (client == null || !(unknown || Handover.wasPromoted(broker.view(), link))) {
+            return false;
+        }
         Lane lane = new Lane(client.connectionId, partition);
-        if (isJava(client) || EpochBands.bandOf(lastLeaderEpoch) >= link.generation()) {
-            troubles.put(lane, Trouble.OUT_OF_ORDER);
-        } else if (troubles.get(lane) == null) {
+        if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
+            meanings.put(lane, OUT_OF_ORDER);
+        } else if (refused.get(lane) == null) {
             return true;
         } else {
             toClose.put(client.connectionId, true);
         }
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+    }
+
+    private int bandAt(TopicPartition partition, long offset) {
+        return EpochBands.bandOf(
+                log(partition).leaderEpochCache().epochForOffset(offset).orElse(-1));
+    }
+
+    private UnifiedLog log(TopicPartition partition) {
+        return broker.server().replicaManager().localLogOrException(partition);
     }
 
     public static boolean isJava(RequestContext client) {
@@ -121,14 +196,23 @@ public final class SequenceGaps implements Component {
                 if (partition.errorCode() != Errors.NONE.code()
                         && partition.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
                     String name = Acknowledgements.topicName(broker.view(), topic);
-                    Lane lane = new Lane(request.context().connectionId, new TopicPartition(name, partition.index()));
-                    if (broker.view().linkOfTopic(name) != null
-                            && troubles.put(lane, Trouble.REFUSED) == Trouble.OUT_OF_ORDER) {
-                        partition.setErrorCode(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+                    if (broker.view().linkOfTopic(name) != null) {
+                        noteRefusal(request.context(), new TopicPartition(name, partition.index()), partition);
                     }
                 }
             }
         }
         return response;
+    }
+
+    private void noteRefusal(RequestContext client, TopicPartition partition, PartitionProduceResponse answer) {
+        Lane lane = new Lane(client.connectionId, partition);
+        if (!isJava(client)) {
+            refused.put(lane, true);
+        }
+        Consumer<PartitionProduceResponse> meaning = meanings.remove(lane);
+        if (meaning != null) {
+            meaning.accept(answer);
+        }
     }
 }

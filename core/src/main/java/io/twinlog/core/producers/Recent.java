@@ -26,7 +26,8 @@ public final class Recent<K, V> {
         return previous;
     }
 
-    public synchronized void remove(K key) {
-        entries.remove(key);
+    /** Returns the value that was there. */
+    public synchronized @Nullable V remove(K key) {
+        return entries.remove(key);
     }
 }

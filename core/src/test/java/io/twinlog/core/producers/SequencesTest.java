@@ -1,5 +1,6 @@
 package io.twinlog.core.producers;
 
+import io.twinlog.core.producers.Sequences.Place;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import net.jqwik.api.ForAll;
@@ -15,13 +16,22 @@ class SequencesTest {
             @ForAll @IntRange(min = 0) int last, @ForAll @IntRange(min = -100_000, max = 100_000) int step) {
         int first = (last + step) & Integer.MAX_VALUE;
 
-        assertThat(Sequences.skipsForward(EPOCH, last, EPOCH, first)).isEqualTo(step > 1);
+        assertThat(Sequences.place(EPOCH, last, EPOCH, first))
+                .isEqualTo(step == 1 ? Place.ORDINARY : step > 1 ? Place.AHEAD : Place.BEHIND);
     }
 
     @Test
     void aNewEpochWhoseStartWasLostIsAGapButAnOldEpochIsNot() {
-        assertThat(Sequences.skipsForward(EPOCH, 10, (short) 4, 2)).isTrue();
-        assertThat(Sequences.skipsForward(EPOCH, 10, (short) 4, 0)).isFalse();
-        assertThat(Sequences.skipsForward(EPOCH, 10, (short) 2, 20)).isFalse();
+        assertThat(Sequences.place(EPOCH, 10, (short) 4, 2)).isEqualTo(Place.AHEAD);
+        assertThat(Sequences.place(EPOCH, 10, (short) 4, 0)).isEqualTo(Place.ORDINARY);
+        assertThat(Sequences.place(EPOCH, 10, (short) 2, 20)).isEqualTo(Place.ORDINARY);
+    }
+
+    @Test
+    void anUnknownProducerIsAheadUnlessItStartsAtZero() {
+        short unknown = Sequences.NONE;
+
+        assertThat(Sequences.place(unknown, Sequences.NONE, (short) 0, 1)).isEqualTo(Place.AHEAD);
+        assertThat(Sequences.place(unknown, Sequences.NONE, (short) 0, 0)).isEqualTo(Place.ORDINARY);
     }
 }
