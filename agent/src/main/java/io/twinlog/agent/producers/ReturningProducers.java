@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.producers.Renewal;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.TransactionRequest;
@@ -11,7 +12,6 @@ import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
@@ -51,8 +51,9 @@ final class ReturningProducers {
 
     private final Broker broker;
     private final Handover handover;
-    /** For a producer whose new ID was lost on its way. Kafka's memory of the same lasts no longer. */
-    private final Recent<Identity, Long> renewed = new Recent<>(MAX_REMEMBERED);
+    private final DoubtfulCommits doubtful;
+    /** By transactional ID, until a new instance starts here. Kafka's memory of a lost answer lasts no longer. */
+    private final Recent<String, Renewal> renewed = new Recent<>(MAX_REMEMBERED);
 
     private final Recent<Identity, Boolean> aborted = new Recent<>(MAX_REMEMBERED);
 
@@ -65,6 +66,7 @@ final class ReturningProducers {
     ReturningProducers(Broker broker, Handover handover) {
         this.broker = broker;
         this.handover = handover;
+        doubtful = new DoubtfulCommits(broker);
     }
 
     void register() {
@@ -84,7 +86,7 @@ final class ReturningProducers {
         Option<CoordinatorEpochAndTxnMetadata> found = state.toOption().get();
         Entry entry = found.isEmpty() ? null : Entry.of(found.get().transactionMetadata());
         if (entry != null && entry.id().mark() == null) {
-            return entry.id().producerId() != asked.producerId() && repeatRenewal(request, asked, entry.id());
+            return entry.id().producerId() != asked.producerId() && receiveAfterRenewal(request, asked, entry);
         }
         boolean newInstance = asked.producerId() < 0;
         if ((newInstance && entry == null) || !isAuthorized(request, asked)) {
@@ -147,9 +149,23 @@ final class ReturningProducers {
         if (standing == Standing.COMMITTED
                 && request.body().data() instanceof EndTxnRequestData end
                 && end.committed()) {
-            return give(request, entry.id().producerId(), (short) (interruption.liveFrom() + 1));
+            return confirm(request, entry, (short) (interruption.liveFrom() + 1));
         }
         return standing != Standing.FENCED && mustAbort(request, asked, entry);
+    }
+
+    private boolean confirm(Request request, Entry survivor, short nextEpoch) {
+        if (request.header().apiVersion() >= END_GIVES_IDENTITY) {
+            return give(request, survivor.id().producerId(), nextEpoch);
+        }
+        doubtful.note(promoted(), survivor).whenComplete((noted, failure) -> {
+            if (failure == null) {
+                give(request, survivor.id().producerId(), nextEpoch);
+            } else {
+                fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            }
+        });
+        return true;
     }
 
     /** Each of these errors is the only one after which all the tested clients both abort and take a new ID. */
@@ -204,19 +220,20 @@ final class ReturningProducers {
         return fail(request, Errors.UNKNOWN_PRODUCER_ID);
     }
 
-    /** Names the entry as it was judged, so that a new instance that comes between wins. */
+    /** Names a marked entry as it was judged, so that a new instance that comes between wins. One in use is taken over. */
     private boolean renew(Request request, TransactionRequest asked, @Nullable Entry entry, int timeoutMs) {
         long expectedId = entry == null ? asked.producerId() : entry.id().producerId();
+        boolean inUse = entry != null && entry.id().mark() == null;
         Shard.coordinator(broker)
                 .handleInitProducerId(
                         asked.id(),
                         timeoutMs,
                         false,
                         false,
-                        Option.apply(new ProducerIdAndEpoch(expectedId, TransactionalId.CLOSED_EPOCH)),
+                        Option.apply(inUse ? null : new ProducerIdAndEpoch(expectedId, TransactionalId.CLOSED_EPOCH)),
                         result -> {
                             if (result.error() == Errors.NONE) {
-                                renewed.put(Identity.of(asked), result.producerId());
+                                renewed.put(asked.id(), new Renewal(asked.producerId(), asked.producerEpoch(), result.producerId(), result.producerEpoch()));
                                 give(request, result.producerId(), result.producerEpoch());
                             } else {
                                 fail(request, result.error());
@@ -229,15 +246,24 @@ final class ReturningProducers {
         return true;
     }
 
-    private boolean repeatRenewal(Request request, TransactionRequest asked, TransactionalId now) {
+    /** For a client that does not hold the producer ID of an entry in use. Kafka judges all but two of them. */
+    private boolean receiveAfterRenewal(Request request, TransactionRequest asked, Entry entry) {
+        Renewal last = renewed.get(asked.id());
+        if (last == null || !isAuthorized(request, asked)) {
+            return false;
+        }
+        if (asked.producerId() < 0) {
+            renewed.remove(asked.id());
+            return false;
+        }
+        if (last.isOutrankedBy(asked.producerId(), asked.producerEpoch(), entry.id())) {
+            return mustAbort(request, asked, entry);
+        }
         boolean renews = request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID
                 || (request.body().data() instanceof EndTxnRequestData end && !end.committed());
         return renews
-                && now.state() == TransactionalId.State.EMPTY
-                && now.producerEpoch() == 0
-                && Objects.equals(renewed.get(Identity.of(asked)), now.producerId())
-                && isAuthorized(request, asked)
-                && give(request, now.producerId(), now.producerEpoch());
+                && last.isRepeatedBy(asked.producerId(), asked.producerEpoch(), entry.id())
+                && give(request, last.newId(), last.newEpoch());
     }
 
     private boolean isAuthorized(Request request, TransactionRequest asked) {

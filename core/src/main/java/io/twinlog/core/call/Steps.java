@@ -82,6 +82,11 @@ public interface Steps {
     /** To each broker in REJOINING: its coordinators have ended the link's old transactions. */
     record RetireTransactions(LinkVersion link) implements Call<Coordinated> {}
 
+    /** To the driver, at the end of a rejoin: whose commits the new writer confirmed although they were lost. */
+    record FindLostCommits(LinkVersion link) implements Call<LostCommits> {}
+
+    record LostCommits(List<String> transactionalIds) {}
+
     /**
      * To each broker in PROMOTING, and later for the pending partitions: cuts those that it leads.
      *

@@ -64,14 +64,22 @@ public record TransactionalId(
                 !exact && producerEpoch >= NEARLY_USED_UP));
     }
 
-    /** As {@link #carried}, for a producer whose epoch a marker of the cut has fenced, whatever this entry shows. */
+    /**
+     * As {@link #carried}, for a producer whose epoch a marker of the cut has fenced, whatever this entry shows. Under one
+     * epoch, the aborted transaction came after any that survived, and a commit can only be meant for it.
+     */
     public TransactionalId abortedByCut(boolean exact, boolean survived) {
-        return carried(exact && !isIdle(), survived);
+        TransactionalId carried = carried(exact && !isIdle(), survived);
+        return epochPerTransaction ? carried : carried.withoutOutcome();
     }
 
     /** This entry of this cluster's own, whose last commit may have been cut off. */
     public TransactionalId unconfirmed() {
-        Interruption known = Objects.requireNonNull(carried(false, false).interruption());
+        return carried(false, false).withoutOutcome();
+    }
+
+    private TransactionalId withoutOutcome() {
+        Interruption known = Objects.requireNonNull(interruption());
         return closed(new Interruption(known.liveFrom(), false, known.anyProducer()));
     }
 

@@ -21,7 +21,8 @@ public record Event(
         String summary,
         List<Suffix> ranges,
         @Nullable FlipReport report,
-        List<AbortedTransaction> abortedTransactions) {
+        List<AbortedTransaction> abortedTransactions,
+        @Nullable DoubtfulCommit commit) {
     public Event {
         abortedTransactions = Objects.requireNonNullElse(abortedTransactions, List.of());
     }
@@ -35,6 +36,6 @@ public record Event(
             String summary,
             List<Suffix> ranges,
             @Nullable FlipReport report) {
-        this(id, timeMs, link, generation, kind, summary, ranges, report, List.of());
+        this(id, timeMs, link, generation, kind, summary, ranges, report, List.of(), null);
     }
 }

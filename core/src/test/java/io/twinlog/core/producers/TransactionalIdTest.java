@@ -53,6 +53,12 @@ class TransactionalIdTest {
         assertThat(carried.standing(ID, (short) 5)).isNotEqualTo(Standing.FENCED);
     }
 
+    @Property(seed = "1")
+    void underOneEpochNoCommitSucceedsOnceTheCutHasAbortedALaterTransaction(@ForAll boolean exact) {
+        assertThat(entry(5, State.COMMITTED, false).abortedByCut(exact, true).standing(ID, (short) 5))
+                .isEqualTo(Standing.MUST_ABORT);
+    }
+
     @Test
     void aTransactionThatOutlastsTheDrainMustAbort() {
         assertThat(entry(5, State.OPEN, false).carried(true, true).standing(ID, (short) 5))

@@ -112,6 +112,9 @@ final class SimSteps {
         if (call instanceof Steps.AwaitUsablePoint && !writerIsOpen(broker.cluster.peer(), link)) {
             throw SimNetwork.SILENCE;
         }
+        if (call instanceof Steps.FindLostCommits) {
+            return new Steps.LostCommits(List.of());
+        }
         return call instanceof Steps.SettleGroups
                         || call instanceof Steps.SettleTransactions
                         || call instanceof Steps.ReconcileGroups

@@ -1,5 +1,9 @@
 package io.twinlog.system.clients;
 
+import java.util.function.Supplier;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -50,7 +54,15 @@ final class Wire implements AutoCloseable {
     private final Admin admin;
     private final Map<Endpoint, KafkaConnection> connections = new HashMap<>();
 
+    /** Whether it gives the Java client's name, and not none. */
+    private final boolean java;
+
     Wire(String directListeners) {
+        this(directListeners, false);
+    }
+
+    Wire(String directListeners, boolean java) {
+        this.java = java;
         admin = Admin.create(Map.of("bootstrap.servers", directListeners));
     }
 
@@ -62,7 +74,23 @@ final class Wire implements AutoCloseable {
                 (short) 0,
                 sequence,
                 new SimpleRecord(Integer.toString(sequence).getBytes(StandardCharsets.UTF_8)));
-        ProduceRequestData data = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(20_000);
+        return produce(topic, records, new ProduceRequestData().setAcks((short) acks));
+    }
+
+    /** One attempt at partition 0 in the first transaction protocol, with the ID's name as its value. */
+    Errors produce(String topic, TransactionDescription producer, String transactionalId, int sequence) {
+        MemoryRecords records = MemoryRecords.withTransactionalRecords(
+                Compression.NONE,
+                producer.producerId(),
+                (short) producer.producerEpoch(),
+                sequence,
+                new SimpleRecord(transactionalId.getBytes(StandardCharsets.UTF_8)));
+        ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTransactionalId(transactionalId);
+        return Errors.forCode(produce(topic, records, data).errorCode());
+    }
+
+    private PartitionProduceResponse produce(String topic, MemoryRecords records, ProduceRequestData data) {
+        data.setTimeoutMs(20_000);
         data.topicData()
                 .add(new TopicProduceData()
                         .setName(topic)
@@ -100,11 +128,27 @@ final class Wire implements AutoCloseable {
                                 .setCommitted(true),
                         true)
                 .build((short) version);
+        return untilAnswered(() -> ((EndTxnResponse) send(coordinator(transactionalId), request)).error());
+    }
+
+    /** Adds partition 0 to a transaction of the first protocol. */
+    Errors begin(TransactionDescription producer, String transactionalId, String topic) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        AddPartitionsToTxnRequest request = AddPartitionsToTxnRequest.Builder.forClient(
+                        transactionalId, producer.producerId(), (short) producer.producerEpoch(), List.of(partition))
+                .build();
+        return untilAnswered(() -> ((AddPartitionsToTxnResponse) send(coordinator(transactionalId), request))
+                .errors()
+                .get(AddPartitionsToTxnResponse.V3_AND_BELOW_TXN_ID)
+                .get(partition));
+    }
+
+    private static Errors untilAnswered(Supplier<Errors> attempt) {
         AtomicReference<Errors> answer = new AtomicReference<>();
         Await.until(
                 TIMEOUT,
                 () -> {
-                    answer.set(((EndTxnResponse) send(coordinator(transactionalId), request)).error());
+                    answer.set(attempt.get());
                     return !isRetriable(answer.get().code());
                 },
                 () -> "still " + answer);
@@ -123,11 +167,16 @@ final class Wire implements AutoCloseable {
     }
 
     Node coordinator(String transactionalId) {
+        TopicPartition log = transactionLog(transactionalId);
+        return leader(log.topic(), log.partition());
+    }
+
+    TopicPartition transactionLog(String transactionalId) {
         String topic = Topic.TRANSACTION_STATE_TOPIC_NAME;
         int count = get(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
                 .partitions()
                 .size();
-        return leader(topic, Utils.abs(transactionalId.hashCode()) % count);
+        return new TopicPartition(topic, Utils.abs(transactionalId.hashCode()) % count);
     }
 
     /** Leaves a Fetch waiting at the end of partition 0, on a following listener, while something else happens. */
@@ -177,9 +226,15 @@ final class Wire implements AutoCloseable {
     }
 
     private AbstractResponse send(Node node, AbstractRequest request) {
-        return connections
-                .computeIfAbsent(Endpoint.of(node), to -> KafkaConnection.open(to, Dialer.of(Map::of), TIMEOUT))
-                .exchange(request, TIMEOUT);
+        return connections.computeIfAbsent(Endpoint.of(node), this::connect).exchange(request, TIMEOUT);
+    }
+
+    private KafkaConnection connect(Endpoint to) {
+        KafkaConnection connection = KafkaConnection.open(to, Dialer.of(Map::of), TIMEOUT);
+        if (java) {
+            connection.exchange(new ApiVersionsRequest.Builder().build((short) 3), TIMEOUT);
+        }
+        return connection;
     }
 
     void disconnect() {

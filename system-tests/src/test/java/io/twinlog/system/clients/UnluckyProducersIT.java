@@ -1,0 +1,265 @@
+package io.twinlog.system.clients;
+
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static io.twinlog.system.clients.Transactors.commit;
+import static io.twinlog.system.clients.Transactors.commitAfterFlip;
+import static io.twinlog.system.clients.Transactors.send;
+import static io.twinlog.system.clients.Wire.get;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.lab.sandbox.Await;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Producers whose timing is the worst, in one story: east switches over to west, is failed back to, and west rejoins. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class UnluckyProducersIT {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+    private static final String TRANSFERS = "transfers";
+    private static final String SEQUENCES = "sequences";
+    private static final String UNTOUCHED = "untouched";
+    private static final String OFFLINE = "coordinator-offline";
+    private static final String LAST_BROKER = EAST + "/103";
+    private static final int OLD_END = 4;
+    private static final long LATE = 900_001;
+    private static final long CROWD = 900_002;
+    private static final long NEW_JAVA = 900_003;
+    private static final long NEW_OTHER = 900_004;
+
+    private final Map<String, TransactionDescription> identities = new HashMap<>();
+    private Sandbox sandbox;
+    private Transactors transactors;
+    private Wire east;
+    private Wire west;
+    private Wire westAsJava;
+    private KafkaProducer<String, String> zombie;
+    private KafkaProducer<String, String> successor;
+    private KafkaProducer<String, String> offline;
+
+    @BeforeAll
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+        sandbox = Sandbox.up(dir, new SandboxOptions());
+        transactors = new Transactors(sandbox);
+        east = new Wire(sandbox.east().direct());
+        west = new Wire(sandbox.west().direct());
+        westAsJava = new Wire(sandbox.west().direct(), true);
+        try (Admin admin = admin(EAST)) {
+            get(admin.createTopics(Stream.of(TRANSFERS, SEQUENCES, UNTOUCHED)
+                            .map(name -> new NewTopic(name, 1, (short) 3))
+                            .toList())
+                    .all());
+        }
+    }
+
+    @AfterAll
+    void stop() {
+        Optional.ofNullable(transactors).ifPresent(Transactors::close);
+        Stream.of(east, west, westAsJava).filter(Objects::nonNull).forEach(Wire::close);
+        Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
+    }
+
+    /** An abort that the old writer completes after it has handed over leaves this state, but only in a race. */
+    @Test
+    @Order(1)
+    void aProducerThatTheCutAbortedGoesOnAlthoughItsCoordinatorShowedItIdle() throws Exception {
+        KafkaProducer<String, String> stuck = transactors.start("stuck", 1);
+        commit(stuck, TRANSFERS, "stuck before");
+        awaitTransfer(EAST, "stuck before");
+        verifyPartitions(false);
+        Await.until(
+                LIMIT,
+                () -> east.produce(TRANSFERS, east.describe("stuck"), "stuck", 1) == Errors.NONE,
+                () -> "east still verifies");
+        verifyPartitions(true);
+        transactors.start("idle", 1);
+        east.produceUntilAnswered(SEQUENCES, CROWD, 0);
+        east.produceUntilAnswered(SEQUENCES, LATE, 0);
+        IntStream.range(1, 1500).forEach(sequence -> east.produce(SEQUENCES, CROWD, sequence, 1));
+        sandbox.awaitPromotable(WEST);
+        assertThat(west.produce(SEQUENCES, NEW_OTHER, 0, -1).errorCode()).isNotZero();
+
+        sandbox.twinlog(WEST, "switchover");
+
+        commitAfterFlip(stuck, TRANSFERS, "stuck after");
+        assertThat(awaitTransfer(WEST, "stuck after")).containsExactly("stuck before", "stuck after");
+    }
+
+    @Test
+    @Order(2)
+    void anUnknownProducersSecondBatchNeverOvertakesItsFirst() {
+        // This connection had the first refused. Taking the second would tell librdkafka that both are stored.
+        assertThat(west.produce(SEQUENCES, NEW_OTHER, 1, -1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(westAsJava.produceUntilAnswered(SEQUENCES, NEW_JAVA, 1).errorCode())
+                .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+
+        for (int sequence = 0; sequence < 2; sequence++) {
+            assertThat(west.produceUntilAnswered(SEQUENCES, NEW_OTHER, sequence).errorCode())
+                    .isZero();
+            assertThat(westAsJava.produceUntilAnswered(SEQUENCES, NEW_JAVA, sequence).errorCode())
+                    .isZero();
+        }
+    }
+
+    @Test
+    @Order(3)
+    void theSameHoldsInATransactionOfTheFirstProtocol() {
+        TransactionDescription idle = west.describe("idle");
+        assertThat(west.begin(idle, "idle", UNTOUCHED)).isEqualTo(Errors.NONE);
+
+        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(west.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 0)).isEqualTo(Errors.NONE);
+        assertThat(west.commit(idle, "idle", OLD_END)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @Order(4)
+    void aRetryGetsItsOffsetAlthoughKafkaHasForgottenTheBatch() {
+        IntStream.rangeClosed(1, 6).forEach(sequence -> westAsJava.produceUntilAnswered(SEQUENCES, LATE, sequence));
+
+        var retry = westAsJava.produceUntilAnswered(SEQUENCES, LATE, 0);
+
+        assertThat(retry.errorCode()).isZero();
+        assertThat(retry.baseOffset()).isEqualTo(1);
+    }
+
+    @Test
+    @Order(5)
+    void aFailoverOpensWithoutACoordinatorThatIsOffline() throws Exception {
+        sandbox.awaitPromotable(EAST);
+        zombie = transactors.start("taken-over", 2);
+        commit(zombie, TRANSFERS, "zombie before");
+        offline = transactors.start(OFFLINE, 2);
+        offline.beginTransaction();
+        send(offline, TRANSFERS, "offline before");
+        identities.put(OFFLINE, west.describe(OFFLINE));
+        offline.commitTransaction();
+        Map<String, KafkaProducer<String, String>> old = new HashMap<>();
+        for (String id : List.of("repeats", "goes-on")) {
+            old.put(id, transactors.start(id, 1));
+            commit(old.get(id), TRANSFERS, id);
+            identities.put(id, west.describe(id));
+        }
+        awaitTransfer(EAST, "goes-on");
+        keepCoordinatorOnLastBroker();
+        sandbox.stop(LAST_BROKER);
+        sandbox.awaitPromotable(EAST);
+        sandbox.cut(WEST, EAST);
+        successor = transactors.start("taken-over", 2);
+        old.get("goes-on").beginTransaction();
+        send(old.get("goes-on"), TRANSFERS, "lost");
+        sandbox.kill(WEST);
+
+        sandbox.twinlog(EAST, "failover");
+
+        east.disconnect();
+        assertThat(east.produceUntilAnswered(SEQUENCES, LATE, 7).errorCode()).isZero();
+    }
+
+    @Test
+    @Order(6)
+    void thatCoordinatorKnowsTheOldWritersProducersOnceItIsBack() {
+        sandbox.start(LAST_BROKER);
+
+        assertThat(east.commit(identities.get(OFFLINE), OFFLINE, 5)).isEqualTo(Errors.NONE);
+        commitAfterFlip(offline, TRANSFERS, "offline after");
+        assertThat(awaitTransfer(EAST, "offline after")).containsOnlyOnce("offline before", "offline after");
+    }
+
+    @Test
+    @Order(7)
+    void anInstanceWhoseTakeOverWasLostStillFencesTheZombieThatCameFirst() {
+        commitAfterFlip(zombie, TRANSFERS, "zombie first");
+
+        commitAfterFlip(successor, TRANSFERS, "successor");
+
+        zombie.beginTransaction();
+        assertThatThrownBy(() -> send(zombie, TRANSFERS, "zombie again")).isInstanceOf(KafkaException.class);
+        assertThatThrownBy(zombie::abortTransaction).isInstanceOf(ProducerFencedException.class);
+        assertThat(awaitTransfer(EAST, "successor")).doesNotContain("zombie again");
+    }
+
+    @Test
+    @Order(8)
+    void theRejoinNamesALostTransactionWhoseCommitWasTakenForARepeat() {
+        for (String id : List.of("repeats", "goes-on")) {
+            assertThat(east.commit(identities.get(id), id, OLD_END)).isEqualTo(Errors.NONE);
+        }
+        sandbox.heal(WEST);
+        sandbox.start(WEST);
+
+        JsonNode report = sandbox.twinlog(WEST, "rejoin");
+
+        assertThat(report.get("lost_commits")).extracting(JsonNode::asText).containsExactly("goes-on");
+    }
+
+    private void keepCoordinatorOnLastBroker() {
+        try (Admin admin = admin(EAST)) {
+            var alone = Optional.of(new NewPartitionReassignment(List.of(103)));
+            get(admin.alterPartitionReassignments(Map.of(east.transactionLog(OFFLINE), alone))
+                    .all());
+            Await.until(
+                    LIMIT,
+                    () -> get(admin.listPartitionReassignments().reassignments()).isEmpty(),
+                    () -> "the coordinator's log has not moved");
+        }
+    }
+
+    private void verifyPartitions(boolean on) {
+        ConfigEntry setting = new ConfigEntry("transaction.partition.verification.enable", Boolean.toString(on));
+        try (Admin admin = admin(EAST)) {
+            get(admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.BROKER, ""),
+                            List.of(new AlterConfigOp(setting, AlterConfigOp.OpType.SET))))
+                    .all());
+        }
+    }
+
+    private Admin admin(String cluster) {
+        return Admin.create(sandbox.clientSettings(sandbox.cluster(cluster).direct()));
+    }
+
+    private List<String> awaitTransfer(String cluster, String last) {
+        Await.until(LIMIT, () -> transfers(cluster).contains(last), () -> cluster + " does not show " + last);
+        return transfers(cluster);
+    }
+
+    private List<String> transfers(String cluster) {
+        return Stored.readAll(sandbox.cluster(cluster).direct(), TRANSFERS).stream()
+                .map(Stored::value)
+                .toList();
+    }
+}
