@@ -1,5 +1,6 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.agent.follow.WaitingRoom.Wait;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
@@ -43,7 +44,7 @@ public final class Following implements Component {
         this.broker = broker;
         listeners = new Listeners(broker);
         watching = broker.threads().loop("follow");
-        room = new WaitingRoom(broker.requests(), broker.threads().loop("waiting-room"));
+        room = new WaitingRoom(broker.requests(), broker.threads().loop("waiting-room"), this::isOver);
         dismissals = new Dismissals(broker.requests(), watching);
         directions = new Directions(broker.requests().apis());
         staleCoordinators = new StaleCoordinators(broker);
@@ -112,9 +113,22 @@ public final class Following implements Component {
             return route == Route.PAUSED && request.header().apiKey() == ApiKeys.PRODUCE && await(request, route);
         }
         Kind kind = Kind.of(request);
-        // A coordinator's request is never kept: its client may repeat it, and the first would then arrive late.
-        boolean waits = route == Route.WAITING && kind != Kind.ANYWHERE && kind != Kind.COORDINATOR;
-        return (waits && await(request, route)) || turnAway(request, kind, link, route);
+        return (waits(request, kind, route) && await(request, route)) || turnAway(request, kind, link, route);
+    }
+
+    /**
+     * A coordinator's request is never kept: its client may repeat it, and the first would then arrive late. So its client
+     * waits at the look-up instead, while all others already cross and connect.
+     */
+    private static boolean waits(Request request, Kind kind, Route route) {
+        ApiKeys api = request.header().apiKey();
+        boolean mayWait = kind != Kind.ANYWHERE && kind != Kind.COORDINATOR;
+        return switch (route) {
+            case WAITING -> mayWait;
+            case OPENING -> mayWait && api != ApiKeys.METADATA;
+            case PEER_OPENING -> api == ApiKeys.FIND_COORDINATOR;
+            case HERE, PAUSED, PEER, AWAY -> false;
+        };
     }
 
     private boolean greet(Request request, ApiVersionsRequestData hello, Link link, Route route) {
@@ -132,17 +146,20 @@ public final class Following implements Component {
     }
 
     private boolean await(Request request, Route route) {
-        return room.keep(request, () -> {
-            Link link = listeners.followed(request);
-            return link == null || watch(link).route(link) != route;
-        });
+        return room.keep(request, new Wait(Directions.listener(request), route));
+    }
+
+    private boolean isOver(Wait wait) {
+        Link link = listeners.followed(wait.listener());
+        return link == null || watch(link).route(link) != wait.route();
     }
 
     private boolean turnAway(Request request, Kind kind, Link link, Route route) {
         PeerLayout peer = watch(link).peer();
         // The Java client keeps its socket for a node ID even when the ID moves to another address.
-        boolean hangUp = route != Route.PEER
-                || peer.broker(Directions.listener(request), broker.brokerId()).isPresent();
+        boolean hangUp = route.leadsToPeer()
+                ? peer.broker(Directions.listener(request), broker.brokerId()).isPresent()
+                : route != Route.OPENING;
         switch (kind) {
             case ANYWHERE -> {
                 return false;
@@ -168,20 +185,26 @@ public final class Following implements Component {
     }
 
     private boolean direct(Request request, Link link, Route route, PeerLayout peer) {
-        if (route == Route.AWAY
-                && request.body() instanceof MetadataRequest asked
-                && !peer.brokers(Directions.listener(request)).isEmpty()
-                && !dismissals.directedAgain(request)) {
+        if (request.body() instanceof MetadataRequest asked
+                && (route == Route.OPENING || (route == Route.AWAY && showsWayOut(request, peer)))) {
             asked.data().setAllowAutoTopicCreation(false);
             return false;
         }
-        AbstractResponse answer = route == Route.PEER ? directions.answer(request, link, peer) : null;
+        if (route == Route.OPENING) {
+            broker.requests().fail(request, Errors.COORDINATOR_NOT_AVAILABLE.exception());
+            return true;
+        }
+        AbstractResponse answer = route.leadsToPeer() ? directions.answer(request, link, peer) : null;
         if (answer == null) {
             dismissals.hangUp(request);
         } else {
             broker.requests().apis().requestHelper().sendMaybeThrottle(request, answer);
         }
         return true;
+    }
+
+    private boolean showsWayOut(Request request, PeerLayout peer) {
+        return !peer.brokers(Directions.listener(request)).isEmpty() && !dismissals.directedAgain(request);
     }
 
     private AbstractResponse listPeer(Request request, AbstractResponse response) {
@@ -191,12 +214,13 @@ public final class Following implements Component {
             return response;
         }
         Watch watch = watch(link);
-        boolean away = !link.phase().writerSide() || watch.route(link) == Route.AWAY;
-        if (away) {
+        String listener = Directions.listener(request);
+        if (link.phase().mirrors() || watch.route(link) == Route.AWAY) {
             BrokerLists.keepOnly(broker.brokerId(), metadata);
-        }
-        if (away || watch.peerIsWorthListing()) {
-            BrokerLists.addSpares(request, metadata, watch.peer().brokers(Directions.listener(request)));
+            BrokerLists.addSpares(request, metadata, watch.peer().brokers(listener));
+        } else {
+            BrokerLists.addSpares(
+                    request, metadata, watch.spares(link, listener, !metadata.data().topics().isEmpty()));
         }
         return response;
     }

@@ -73,6 +73,6 @@ final class LateAnswers {
 
     private boolean isLate(Request request) {
         Link link = listeners.followed(request);
-        return link != null && !link.phase().writerSide();
+        return link != null && link.phase().mirrors();
     }
 }

@@ -1,13 +1,17 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.core.producers.Route;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.core.call.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.network.Request;
 
 /**
@@ -24,18 +28,22 @@ final class WaitingRoom {
 
     private final Requests requests;
     private final Loop loop;
+    private final Predicate<Wait> isOver;
     private final Semaphore seats = new Semaphore(MAX_WAITING);
-    private final List<Waiting> waiting = new ArrayList<>();
+    /** The oldest first, so that a tick costs the same however many are waiting. */
+    private final Map<Wait, Queue<Request>> waiting = new HashMap<>();
 
-    private record Waiting(Request request, BooleanSupplier over) {}
+    /** For a listener's route to change. */
+    record Wait(String listener, Route route) {}
 
-    WaitingRoom(Requests requests, Loop loop) {
+    WaitingRoom(Requests requests, Loop loop, Predicate<Wait> isOver) {
         this.requests = requests;
         this.loop = loop;
+        this.isOver = isOver;
     }
 
     /** Takes a request, to be handled anew when the wait is over. False if it has waited long enough. */
-    boolean keep(Request request, BooleanSupplier over) {
+    boolean keep(Request request, Wait wait) {
         if (isOverdue(request) || !seats.tryAcquire()) {
             return false;
         }
@@ -43,14 +51,16 @@ final class WaitingRoom {
             if (waiting.isEmpty()) {
                 loop.schedule(TICK, this::release);
             }
-            waiting.add(new Waiting(request, over));
+            waiting.computeIfAbsent(wait, first -> new PriorityQueue<>(Comparator.comparingLong(Request::startTimeNanos)))
+                    .add(request);
         });
         return true;
     }
 
     private void release() {
         try {
-            waiting.removeIf(this::resumed);
+            waiting.forEach(this::resume);
+            waiting.values().removeIf(Queue::isEmpty);
         } finally {
             if (!waiting.isEmpty()) {
                 loop.schedule(TICK, this::release);
@@ -58,13 +68,12 @@ final class WaitingRoom {
         }
     }
 
-    private boolean resumed(Waiting one) {
-        if (!isOverdue(one.request()) && !one.over().getAsBoolean()) {
-            return false;
+    private void resume(Wait wait, Queue<Request> queue) {
+        boolean over = isOver.test(wait);
+        while (!queue.isEmpty() && (over || isOverdue(queue.element()))) {
+            seats.release();
+            requests.resume(queue.remove());
         }
-        seats.release();
-        requests.resume(one.request());
-        return true;
     }
 
     private static boolean isOverdue(Request request) {

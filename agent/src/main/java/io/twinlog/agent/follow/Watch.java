@@ -1,5 +1,11 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.Node;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.core.call.Address;
@@ -30,6 +36,7 @@ final class Watch {
     private volatile Heard heard;
     private volatile long leaseExpectedNanos = System.nanoTime();
     private volatile long standbyNanos = System.nanoTime();
+    private volatile long fencedNanos = System.nanoTime() - HURRY_NANOS;
     private long routedNanos = System.nanoTime();
     private long askedNanos = System.nanoTime() - STEADY_NANOS;
     private boolean asking;
@@ -57,7 +64,8 @@ final class Watch {
             lease = Route.Lease.AWAITED;
         }
         Heard last = heard;
-        return Route.of(link.state(), lease, last.isFresh() ? last.writes() : -1);
+        boolean fresh = last.isFresh();
+        return Route.of(link.state(), lease, fresh ? last.writes() : -1, fresh && System.nanoTime() - fencedNanos < HURRY_NANOS);
     }
 
     PeerLayout peer() {
@@ -69,12 +77,28 @@ final class Watch {
     }
 
     /**
-     * A region often loses its line before it dies, and its clients must not forget the standby in between. But they must
-     * forget a region that was failed over: each socket that they still have to it would cost a request timeout.
+     * The other cluster's brokers that a writer, or one about to be, lists beside its own.
+     *
+     * <p>A region often loses its line before it dies, and its clients must not forget the standby in between. In a long
+     * outage one broker is enough for that, and costs new clients little. But they must forget a region that is failed over:
+     * each socket that they still have to it would cost a request timeout.
+     *
+     * @param usesTopics false for an admin client that is about to call every listed broker
      */
-    boolean peerIsWorthListing() {
+    List<Node> spares(Link link, String listener, boolean usesTopics) {
         Heard last = heard;
-        return last.isFresh() || (last.nanos() - standbyNanos > 0 && System.nanoTime() - last.nanos() < LISTED_NANOS);
+        List<Node> all = last.layout().brokers(listener);
+        Order order = link.state().order();
+        if (link.phase() == Phase.PROMOTING && order != null && order.kind() == FlipReport.Kind.FAILOVER) {
+            return List.of();
+        }
+        boolean heardAsWriter = last.nanos() - standbyNanos > 0;
+        if (last.isFresh() || (heardAsWriter && System.nanoTime() - last.nanos() < LISTED_NANOS)) {
+            return all;
+        }
+        return heardAsWriter && usesTopics && !all.isEmpty()
+                ? List.of(all.get(ThreadLocalRandom.current().nextInt(all.size())))
+                : List.of();
     }
 
     private void tick() {
@@ -86,6 +110,9 @@ final class Watch {
         long now = System.nanoTime();
         if (!link.phase().writerSide()) {
             standbyNanos = now;
+        }
+        if (link.phase() == Phase.FENCED) {
+            fencedNanos = now;
         }
         Route route = route(link);
         if (route == Route.HERE || !link.phase().takesWrites()) {

@@ -11,6 +11,10 @@ public enum Route {
     PAUSED,
     /** The other cluster writes, and clients are sent there. */
     PEER,
+    /** This cluster is being promoted: clients are told its leaders already, and wait at them. */
+    OPENING,
+    /** This cluster has just handed over: clients are sent ahead, to wait at the other's leaders. */
+    PEER_OPENING,
     /** No writer is known, but one is expected here or there: clients wait for a while. */
     WAITING,
     /** This cluster may have been replaced without hearing of it, so it must let its clients go. */
@@ -24,8 +28,11 @@ public enum Route {
         LOST
     }
 
-    /** @param peerWrites the generation that the other cluster was just seen to write; -1 if none */
-    public static Route of(LinkState local, Lease lease, int peerWrites) {
+    /**
+     * @param peerWrites the generation that the other cluster was just seen to write; -1 if none
+     * @param justFenced whether this cluster was fenced a moment ago, and the other one still answers
+     */
+    public static Route of(LinkState local, Lease lease, int peerWrites, boolean justFenced) {
         Phase phase = local.phase();
         if (phase.takesWrites() && lease == Lease.HELD) {
             return HERE;
@@ -37,8 +44,14 @@ public enum Route {
             case WRITING, DRAINING -> lease == Lease.LOST ? AWAY : WAITING;
             case FENCED -> PAUSED;
             case DEPOSED -> AWAY;
-            case REJOINING, FOLLOWING, PROMOTING -> WAITING;
+            case REJOINING -> justFenced ? PEER_OPENING : WAITING;
+            case FOLLOWING -> WAITING;
+            case PROMOTING -> OPENING;
         };
+    }
+
+    public boolean leadsToPeer() {
+        return this == PEER || this == PEER_OPENING;
     }
 
     public boolean servesReads() {
