@@ -45,4 +45,39 @@ transaction log's leader epochs rise with the bands, and where they have not, th
   decided at the fence waits, the old writer completes it without markers once it has handed over, and the shadow, still
   mirrored for 60 ms in that run, shows an idle ID. A commit decided that late would have been reported as kept. Now an entry
   past the final point counts as interrupted, and so does every producer ID that the cut aborted, whatever its entry says.
-  The race was not reproduced. The report's aborted transactions also included ones that had ended long before the cut.
+  `UnluckyProducersIT` stages the state that the race leaves, with an unverified write. Without the fix the producer's abort
+  times out after 60 s. The race itself was not reproduced. The report's aborted transactions also included ones that had ended long before the cut.
+
+## Version 1 commits cannot always be judged
+
+The standby holds a commit T1 that survived, and nothing later of that producer. An EndTxn arrives. Either T1's answer was lost
+and this is its repeat, or the producer heard it, ran T2 within the records that were lost, and this is T2's commit. The two
+histories differ only in what happened between the client and the old writer after the standby's last news. The request has the
+same ID, epoch and flag in both, and the client sends nothing else until it has an answer. So any rule gives both the same answer.
+"Committed" is false in the second, and "abort" is false in the first, where the application then stores T1 twice.
+
+| Option | Why not |
+|---|---|
+| Hold back a transaction's first answer until the standby knows that it has begun | Exact only if the writer also waits while the standby is away, or makes every such producer abort then. It adds a round trip to transactions |
+| Abort if T1 is old | A client that is cut off repeats a commit for as long as it takes, so no age is safe. The error would be a duplicate that no report can undo |
+| Answer "fenced", which says neither | It ends the application, also for every honest repeat, and applications take it for "not committed" |
+| Confirm, and account for it | Chosen. The error is a loss inside the failover's window, and the records are in quarantine |
+
+None of the others was built. Two things narrow it:
+
+- **The cut knows more than the shadow.** If it aborted anything of that producer, T2 had begun, so T1's answer was heard. The
+  code had let such a commit succeed while the report listed it as aborted.
+- **The old writer knows the truth.** Its entry has changed since T1 exactly if the producer went on. So the new writer notes each
+  doubtful answer with the time stamp of T1's entry, and the rejoin compares. Only equality is tested, so no clocks are compared.
+
+## A take-over that was lost
+
+Two instances then come with the old producer ID, and both must abort. The first used to keep the ID, even if it was the zombie.
+But the later instance proves itself by its higher epoch. The coordinator now remembers whom it renewed, and lets a higher epoch
+of the same old producer ID take over as a new instance would. A new instance on the new writer ends that. The memory is not in
+the log, since Kafka's entry has no field left once the ID is in use again.
+
+## A transaction that a new link splits
+
+Spanning transactions were refused only when they added a partition. One that was open while a link was made or altered could
+still commit. Now the commit is checked too. Its application would have been refused from its next transaction on anyway.

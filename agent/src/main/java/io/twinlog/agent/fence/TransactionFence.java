@@ -1,5 +1,12 @@
 package io.twinlog.agent.fence;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Internal;
@@ -32,6 +39,7 @@ final class TransactionFence {
 
     void register() {
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
+        broker.requests().before(ApiKeys.END_TXN, this::refuseSpanningCommit);
         broker.requests().before(ApiKeys.PRODUCE, this::refuseWrite);
         broker.requests().after(ApiKeys.END_TXN, this::ended);
     }
@@ -48,6 +56,42 @@ final class TransactionFence {
         broker.requests()
                 .fail(request, (isFinal ? Errors.POLICY_VIOLATION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception());
         return true;
+    }
+
+    /** A transaction comes to span links if one is made or altered while it is open. No flip could keep it whole. */
+    private boolean refuseSpanningCommit(Request request) {
+        EndTxnRequestData end = request.body(EndTxnRequest.class).data();
+        LinkView view = broker.view();
+        if (!end.committed() || view.links().isEmpty()) {
+            return false;
+        }
+        Predicate<TransactionMetadata> isOpen =
+                kafkas -> kafkas.state() == TransactionState.ONGOING && kafkas.producerId() == end.producerId();
+        boolean spans = topicsOf(end.transactionalId(), isOpen).stream()
+                        .map(topic -> Optional.ofNullable(view.linkOfTopic(topic)).map(Link::name))
+                        .distinct()
+                        .count()
+                > 1;
+        if (spans) {
+            broker.requests().fail(request, Errors.TRANSACTION_ABORTABLE.exception());
+        }
+        return spans;
+    }
+
+    /** The applications' topics in an ID's transaction, if it passes a test. */
+    private List<String> topicsOf(String transactionalId, Predicate<TransactionMetadata> test) {
+        return broker.requests()
+                .apis()
+                .txnCoordinator()
+                .transactionManager()
+                .getTransactionMetadata(transactionalId)
+                .map(kafkas -> kafkas.inLock(() -> test.test(kafkas)
+                        ? kafkas.topicPartitions().stream()
+                                .map(TopicPartition::topic)
+                                .filter(topic -> !Internal.isInternal(topic))
+                                .toList()
+                        : List.<String>of()))
+                .orElse(List.of());
     }
 
     /** Kafka would open the transaction before the append meets the fence. No transaction spans links. */
@@ -94,14 +138,7 @@ final class TransactionFence {
 
     private boolean mayBelong(TransactionRequest transaction, Link link) {
         Set<String> topics = new HashSet<>(transaction.topics());
-        broker.requests()
-                .apis()
-                .txnCoordinator()
-                .transactionManager()
-                .getTransactionMetadata(transaction.id())
-                .ifPresent(open -> open.inLock(() -> topics.addAll(open.topicPartitions().stream()
-                        .map(TopicPartition::topic)
-                        .toList())));
+        topics.addAll(topicsOf(transaction.id(), any -> true));
         topics.removeIf(Internal::isInternal);
         if (!topics.isEmpty()) {
             return topics.stream().anyMatch(link.spec()::coversTopic);

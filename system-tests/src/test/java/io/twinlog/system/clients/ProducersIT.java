@@ -2,6 +2,7 @@ package io.twinlog.system.clients;
 
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static io.twinlog.system.clients.Transactors.send;
 import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -76,6 +77,7 @@ class ProducersIT {
     private Sandbox sandbox;
     private Wire east;
     private Wire west;
+    private KafkaProducer<String, String> spanning;
     private KafkaProducer<String, String> zombie;
     private KafkaProducer<String, String> sleeper;
     private KafkaProducer<String, String> bornLate;
@@ -96,6 +98,11 @@ class ProducersIT {
                             .toList())
                     .all());
         }
+        spanning = producer(sandbox.east().direct(), Map.of("transactional.id", "spanning"));
+        spanning.initTransactions();
+        spanning.beginTransaction();
+        send(spanning, "local", "spanning");
+        send(spanning, TRANSFERS, "spanning");
         sandbox.link("--topics=linked.*", "--groups=linked.*");
     }
 
@@ -104,6 +111,13 @@ class ProducersIT {
         producers.forEach(producer -> producer.close(Duration.ZERO));
         Stream.of(east, west).filter(Objects::nonNull).forEach(Wire::close);
         Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
+    }
+
+    @Test
+    @Order(0)
+    void aTransactionThatTheNewLinkSplitCannotCommit() {
+        assertThatThrownBy(spanning::commitTransaction).isInstanceOf(TransactionAbortableException.class);
+        spanning.abortTransaction();
     }
 
     @Test
@@ -393,16 +407,6 @@ class ProducersIT {
     }
 
     private static void commit(KafkaProducer<String, String> producer, String value) {
-        producer.beginTransaction();
-        send(producer, TRANSFERS, value);
-        producer.commitTransaction();
-    }
-
-    private static void send(KafkaProducer<String, String> producer, String topic, String value) {
-        try {
-            producer.send(new ProducerRecord<>(topic, value)).get();
-        } catch (ExecutionException | InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
+        Transactors.commit(producer, TRANSFERS, value);
     }
 }
