@@ -76,6 +76,7 @@ final class FlipText {
                             "PARTITION",
                             "FROM"));
         }
+        names(text, "Producers that the new writer told that a lost transaction had committed", report.lostCommits());
         names(text, "Groups that had read past the cut and " + were + " rewound", report.rewoundGroups());
         names(text, "Partitions that stay closed until they recover", report.pending());
         if (!report.phaseMs().isEmpty()) {

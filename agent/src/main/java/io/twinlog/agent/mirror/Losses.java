@@ -66,6 +66,6 @@ final class Losses {
                         summary,
                         sorted,
                         null,
-                        undone));
+                        undone, null));
     }
 }

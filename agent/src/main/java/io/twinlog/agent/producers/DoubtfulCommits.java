@@ -60,12 +60,13 @@ final class DoubtfulCommits {
                                         + " from before the flip; the rejoin will show if it was a lost transaction's.",
                                 List.of(),
                                 null,
+                                List.of(),
                                 new DoubtfulCommit(survivor.name(), survivor.updatedMs()))))
                 .toList());
     }
 
     private Commits list(ListDoubtfulCommits call) {
-        return new Commits(broker.service(History.class).events(call.link()).stream()
+        return new Commits(broker.service(History.class).events(call.link(), KIND).stream()
                 .filter(event -> event.generation() == call.generation())
                 .map(Event::commit)
                 .filter(Objects::nonNull)

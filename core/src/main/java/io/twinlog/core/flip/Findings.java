@@ -28,6 +28,7 @@ final class Findings {
     final Set<Suffix> suffixes = new LinkedHashSet<>();
     final Set<AbortedTransaction> aborted = new LinkedHashSet<>();
     final Set<String> rewoundGroups = new TreeSet<>();
+    final Set<String> lostCommits = new TreeSet<>();
 
     /** Null until the history has been read. */
     @Nullable

@@ -57,7 +57,17 @@ final class Rejoin {
                         "usable_point",
                         "catching up to a recovery point",
                         () -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(at), Site.LONG)))
-                .thenCompose(usable -> follow());
+                .thenCompose(usable -> findLostCommits())
+                .thenCompose(judged -> follow());
+    }
+
+    /** As late as it can be, since producers ask the new writer when they please. A switchover loses none. */
+    private CompletableFuture<?> findLostCommits() {
+        Order order = link.state().order();
+        return order == null || order.kind() != FlipReport.Kind.REJOIN
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : job.retry(() -> job.call(Address.DRIVER, new Steps.FindLostCommits(link.at()), Site.LONG))
+                        .thenAccept(lost -> found.lostCommits.addAll(lost.transactionalIds()));
     }
 
     /** The jump's work grows with the partitions, and a link with few has no need to be unprotected for longer. */

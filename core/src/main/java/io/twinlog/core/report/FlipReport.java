@@ -1,5 +1,6 @@
 package io.twinlog.core.report;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param rewoundGroups the groups that had read records beyond the cut
  * @param phaseMs how long each phase took, in order
  * @param gaps in a failover, what the old writer had deleted before it was copied; null if that is not known
+ * @param lostCommits in a rejoin, the transactional IDs that the new writer told that a lost transaction had committed
  */
 public record FlipReport(
         String link,
@@ -28,7 +30,12 @@ public record FlipReport(
         List<String> pending,
         List<String> rewoundGroups,
         Map<String, Long> phaseMs,
-        @Nullable List<Suffix> gaps) {
+        @Nullable List<Suffix> gaps,
+        List<String> lostCommits) {
+
+    public FlipReport {
+        lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
+    }
 
     public FlipReport withPhases(Map<String, Long> timed) {
         return new FlipReport(
@@ -44,7 +51,7 @@ public record FlipReport(
                 pending,
                 rewoundGroups,
                 timed,
-                gaps);
+                gaps, lostCommits);
     }
 
     public enum Kind {
