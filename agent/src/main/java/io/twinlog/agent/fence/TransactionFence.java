@@ -1,12 +1,5 @@
 package io.twinlog.agent.fence;
 
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.coordinator.transaction.TransactionMetadata;
-import org.apache.kafka.coordinator.transaction.TransactionState;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Internal;
@@ -14,14 +7,21 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,8 @@ final class TransactionFence {
         Predicate<TransactionMetadata> isOpen =
                 kafkas -> kafkas.state() == TransactionState.ONGOING && kafkas.producerId() == end.producerId();
         boolean spans = topicsOf(end.transactionalId(), isOpen).stream()
-                        .map(topic -> Optional.ofNullable(view.linkOfTopic(topic)).map(Link::name))
+                        .map(topic ->
+                                Optional.ofNullable(view.linkOfTopic(topic)).map(Link::name))
                         .distinct()
                         .count()
                 > 1;

@@ -1,11 +1,11 @@
 package io.twinlog.agent.follow;
 
-import io.twinlog.agent.follow.WaitingRoom.Wait;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Listeners;
+import io.twinlog.agent.follow.WaitingRoom.Wait;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.ClosedListeners;
@@ -220,7 +220,9 @@ public final class Following implements Component {
             BrokerLists.addSpares(request, metadata, watch.peer().brokers(listener));
         } else {
             BrokerLists.addSpares(
-                    request, metadata, watch.spares(link, listener, !metadata.data().topics().isEmpty()));
+                    request,
+                    metadata,
+                    watch.spares(link, listener, !metadata.data().topics().isEmpty()));
         }
         return response;
     }

@@ -25,6 +25,7 @@ final class PeerLayout {
 
     final String digest;
     final int transactionVersion;
+    final Map<String, List<Host>> hosts;
     private final Map<String, List<Node>> brokers = new HashMap<>();
     private final Map<String, MetadataResponseTopic> byName = new HashMap<>();
     private final Map<Uuid, String> names = new HashMap<>();
@@ -32,6 +33,7 @@ final class PeerLayout {
     private PeerLayout(
             String digest, Map<String, List<Host>> hosts, Collection<MetadataResponseTopic> topics, int version) {
         this.digest = digest;
+        this.hosts = hosts;
         transactionVersion = version;
         hosts.forEach((listener, all) ->
                 brokers.put(listener, all.stream().map(Host::node).toList()));
@@ -39,6 +41,10 @@ final class PeerLayout {
             byName.put(topic.name(), topic);
             names.put(topic.topicId(), topic.name());
         }
+    }
+
+    static PeerLayout of(Spares spares) {
+        return new PeerLayout("", spares.brokers(), List.of(), 0);
     }
 
     static PeerLayout of(String digest, Layout layout) {

@@ -1,17 +1,17 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.agent.broker.Requests;
+import io.twinlog.core.call.Loop;
 import io.twinlog.core.producers.Route;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Predicate;
-import io.twinlog.agent.broker.Requests;
-import io.twinlog.core.call.Loop;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.network.Request;
 
 /**
@@ -51,7 +51,8 @@ final class WaitingRoom {
             if (waiting.isEmpty()) {
                 loop.schedule(TICK, this::release);
             }
-            waiting.computeIfAbsent(wait, first -> new PriorityQueue<>(Comparator.comparingLong(Request::startTimeNanos)))
+            waiting.computeIfAbsent(
+                            wait, first -> new PriorityQueue<>(Comparator.comparingLong(Request::startTimeNanos)))
                     .add(request);
         });
         return true;

@@ -1,20 +1,22 @@
 package io.twinlog.agent.follow;
 
-import io.twinlog.core.link.Order;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.report.FlipReport;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import org.apache.kafka.common.Node;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Route;
+import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps what one link's following listeners go by: a recent view of the other cluster, and the state of the lease. */
@@ -35,13 +37,14 @@ final class Watch {
     private final String name;
     private volatile Heard heard;
     private volatile long leaseExpectedNanos = System.nanoTime();
-    private volatile long standbyNanos = System.nanoTime();
     private volatile long fencedNanos = System.nanoTime() - HURRY_NANOS;
     private long routedNanos = System.nanoTime();
     private long askedNanos = System.nanoTime() - STEADY_NANOS;
     private boolean asking;
+    private CompletableFuture<?> storing = CompletableFuture.completedFuture(null);
 
-    private record Heard(PeerLayout layout, int writes, long nanos) {
+    /** @param standbyOf the generation that this cluster was writing at the time; -1 if none */
+    private record Heard(PeerLayout layout, int writes, int standbyOf, long nanos) {
         boolean isFresh() {
             return System.nanoTime() - nanos < FRESH_NANOS;
         }
@@ -52,7 +55,7 @@ final class Watch {
         this.loop = loop;
         id = link.spec().id();
         name = link.name();
-        heard = new Heard(PeerLayout.UNKNOWN, -1, System.nanoTime() - FRESH_NANOS);
+        heard = new Heard(PeerLayout.UNKNOWN, -1, -1, System.nanoTime() - FRESH_NANOS);
         loop.execute(this::tick);
     }
 
@@ -65,7 +68,11 @@ final class Watch {
         }
         Heard last = heard;
         boolean fresh = last.isFresh();
-        return Route.of(link.state(), lease, fresh ? last.writes() : -1, fresh && System.nanoTime() - fencedNanos < HURRY_NANOS);
+        return Route.of(
+                link.state(),
+                lease,
+                fresh ? last.writes() : -1,
+                fresh && System.nanoTime() - fencedNanos < HURRY_NANOS);
     }
 
     PeerLayout peer() {
@@ -92,7 +99,7 @@ final class Watch {
         if (link.phase() == Phase.PROMOTING && order != null && order.kind() == FlipReport.Kind.FAILOVER) {
             return List.of();
         }
-        boolean heardAsWriter = last.nanos() - standbyNanos > 0;
+        boolean heardAsWriter = last.standbyOf() == link.generation();
         if (last.isFresh() || (heardAsWriter && System.nanoTime() - last.nanos() < LISTED_NANOS)) {
             return all;
         }
@@ -108,9 +115,6 @@ final class Watch {
         }
         loop.schedule(TICK, this::tick);
         long now = System.nanoTime();
-        if (!link.phase().writerSide()) {
-            standbyNanos = now;
-        }
         if (link.phase() == Phase.FENCED) {
             fencedNanos = now;
         }
@@ -125,20 +129,36 @@ final class Watch {
         if (!asking && (hurry || now - askedNanos >= STEADY_NANOS)) {
             asking = true;
             askedNanos = now;
+            shareSpares(link);
             broker.network()
                     .call(Address.peer(link.spec()), new DescribeForClients(name, id, peer().digest), CALL_TIMEOUT)
-                    .whenCompleteAsync(this::answered, loop);
+                    .whenCompleteAsync((answer, failure) -> answered(link, answer), loop);
+        }
+    }
+
+    private void shareSpares(Link link) {
+        Heard last = heard;
+        Optional<Spares> stored = Spares.stored(broker, link);
+        if (last.layout().digest.isEmpty()) {
+            stored.ifPresent(spares -> heard = new Heard(PeerLayout.of(spares), -1, spares.generation(), last.nanos()));
+            return;
+        }
+        Spares known = new Spares(last.standbyOf(), last.layout().hosts);
+        boolean current = link.phase() == Phase.WRITING && last.isFresh() && last.standbyOf() == link.generation();
+        if (current && broker.isDriver() && storing.isDone() && !stored.equals(Optional.of(known))) {
+            storing = known.store(broker, link);
         }
     }
 
     /** After a failure clients wait here, rather than go back and forth to a writer that may be dead. */
-    private void answered(DescribeForClients.@Nullable Answer answer, @Nullable Throwable failure) {
+    private void answered(Link link, DescribeForClients.@Nullable Answer answer) {
         asking = false;
         if (answer != null) {
             PeerLayout layout = answer.layout() == null ? peer() : PeerLayout.of(answer.digest(), answer.layout());
-            heard = new Heard(layout, answer.writes(), System.nanoTime());
+            heard = new Heard(
+                    layout, answer.writes(), link.phase().writerSide() ? link.generation() : -1, System.nanoTime());
         } else {
-            heard = new Heard(peer(), -1, heard.nanos());
+            heard = new Heard(peer(), -1, heard.standbyOf(), heard.nanos());
         }
     }
 }

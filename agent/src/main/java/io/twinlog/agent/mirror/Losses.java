@@ -66,6 +66,7 @@ final class Losses {
                         summary,
                         sorted,
                         null,
-                        undone, null));
+                        undone,
+                        null));
     }
 }

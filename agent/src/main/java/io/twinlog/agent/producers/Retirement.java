@@ -36,8 +36,9 @@ final class Retirement {
         List<Entry> open = entries.stream()
                 .filter(entry -> !entry.id().isIdle() && belongs(entry))
                 .toList();
-        open.stream().filter(entry -> entry.id().state() == State.OPEN).forEach(this::abort);
         if (!open.isEmpty()) {
+            shard.requireEnoughReplicas();
+            open.stream().filter(entry -> entry.id().state() == State.OPEN).forEach(this::abort);
             broker.server().replicaManager().tryCompleteActions();
             throw new NoAnswer("transaction " + open.get(0).name() + " has not ended");
         }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.producers.Renewal;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.TransactionRequest;
@@ -8,6 +7,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Interruption;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Recent;
+import io.twinlog.core.producers.Renewal;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
@@ -233,7 +233,13 @@ final class ReturningProducers {
                         Option.apply(inUse ? null : new ProducerIdAndEpoch(expectedId, TransactionalId.CLOSED_EPOCH)),
                         result -> {
                             if (result.error() == Errors.NONE) {
-                                renewed.put(asked.id(), new Renewal(asked.producerId(), asked.producerEpoch(), result.producerId(), result.producerEpoch()));
+                                renewed.put(
+                                        asked.id(),
+                                        new Renewal(
+                                                asked.producerId(),
+                                                asked.producerEpoch(),
+                                                result.producerId(),
+                                                result.producerEpoch()));
                                 give(request, result.producerId(), result.producerEpoch());
                             } else {
                                 fail(request, result.error());

@@ -1,30 +1,30 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.producers.LateRetries.Retry;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Recent;
+import io.twinlog.core.producers.Sequences;
 import io.twinlog.core.producers.Sequences.Place;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.kafka.common.errors.OutOfOrderSequenceException;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.Component;
-import io.twinlog.agent.fence.Acknowledgements;
-import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.producers.Recent;
-import io.twinlog.core.producers.Sequences;
-import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestContext;
@@ -96,9 +96,8 @@ public final class SequenceGaps implements Component {
         }
         Place place = Sequences.place(last.producerEpoch(), lastSequence, epoch, firstSequence);
         Broker broker = Broker.running();
-        Link link = place == Place.ORDINARY || broker == null
-                ? null
-                : broker.view().linkOfTopic(partition.topic());
+        Link link =
+                place == Place.ORDINARY || broker == null ? null : broker.view().linkOfTopic(partition.topic());
         if (broker == null || link == null) {
             return false;
         }

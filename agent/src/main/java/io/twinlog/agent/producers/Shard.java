@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionCoordinator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -82,6 +83,17 @@ final class Shard {
         return cache.coordinatorEpoch();
     }
 
+    /** Kafka logs an error for each write that it refuses, and the steps retry quickly. */
+    void requireEnoughReplicas() {
+        if (broker.server().replicaManager().onlinePartition(log()).exists(Partition::isUnderMinIsr)) {
+            throw new NoAnswer(log() + " has too few replicas in sync");
+        }
+    }
+
+    private TopicPartition log() {
+        return new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index);
+    }
+
     List<Entry> entries() {
         return cache.metadataPerTransactionalId().values().stream()
                 .map(Entry::of)
@@ -142,6 +154,7 @@ final class Shard {
         if (swaps.isEmpty()) {
             return;
         }
+        requireEnoughReplicas();
         TransactionVersion level = coordinator(broker).transactionManager().transactionVersionLevel();
         SimpleRecord[] records = swaps.stream()
                 .map(Swap::fresh)
@@ -152,9 +165,7 @@ final class Shard {
                 .toArray(SimpleRecord[]::new);
         Futures.await(LocalAppend.replicated(
                 broker,
-                broker.server()
-                        .replicaManager()
-                        .topicIdPartition(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index)),
+                broker.server().replicaManager().topicIdPartition(log()),
                 MemoryRecords.withRecords(Compression.NONE, records),
                 WRITE_TIMEOUT));
         for (Swap swap : swaps) {

@@ -37,7 +37,8 @@ final class Reports {
                 List.of(),
                 List.copyOf(found.rewoundGroups),
                 phaseMs,
-                order.kind() == FlipReport.Kind.FAILOVER ? found.gaps : List.of(), List.copyOf(found.lostCommits));
+                order.kind() == FlipReport.Kind.FAILOVER ? found.gaps : List.of(),
+                List.copyOf(found.lostCommits));
     }
 
     static FlipReport withoutLists(FlipReport report) {
@@ -86,6 +87,7 @@ final class Reports {
                 pending,
                 report.rewoundGroups(),
                 report.phaseMs(),
-                report.gaps(), report.lostCommits());
+                report.gaps(),
+                report.lostCommits());
     }
 }

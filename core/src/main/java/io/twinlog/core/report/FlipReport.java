@@ -1,8 +1,8 @@
 package io.twinlog.core.report;
 
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,8 @@ public record FlipReport(
                 pending,
                 rewoundGroups,
                 timed,
-                gaps, lostCommits);
+                gaps,
+                lostCommits);
     }
 
     public enum Kind {

@@ -38,7 +38,8 @@ class RouteTest {
     /** A client that has seen the other cluster's epochs cannot come back to a writer that reopens. */
     @Property(seed = "1")
     void clientsAreSentAheadOnlyOnceTheWriterHasHandedOver(@ForAll Phase phase, @ForAll Lease lease) {
-        assertThat(Route.of(new LinkState(1, phase, GENERATION), lease, -1, true).leadsToPeer())
+        assertThat(Route.of(new LinkState(1, phase, GENERATION), lease, -1, true)
+                        .leadsToPeer())
                 .isEqualTo(phase == Phase.REJOINING);
     }
 

@@ -1,8 +1,8 @@
 package io.twinlog.core.producers;
 
-import io.twinlog.core.producers.Sequences.Place;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.producers.Sequences.Place;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;

@@ -112,6 +112,10 @@ final class SimSteps {
         if (call instanceof Steps.AwaitUsablePoint && !writerIsOpen(broker.cluster.peer(), link)) {
             throw SimNetwork.SILENCE;
         }
+        return withoutFindings(call, led);
+    }
+
+    private static Object withoutFindings(Call<?> call, Set<Integer> led) {
         if (call instanceof Steps.FindLostCommits) {
             return new Steps.LostCommits(List.of());
         }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -29,7 +28,6 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -244,6 +242,16 @@ class ProducersIT {
         bornLate = transactor("born-late");
         commit(bornLate, "lost too");
         assertThat(east.produce(SEQUENCES, GAPPED, 2, -1).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+
+        // A broker that starts while the line is cut must not make its clients forget the standby.
+        sandbox.stop(WEST + "/203");
+        sandbox.start(WEST + "/203");
+        west.disconnect();
+        String restarted = sandbox.west().clients().split(",")[2];
+        Await.until(
+                LIMIT,
+                () -> Wire.metadata(restarted, PROBES).brokersById().containsKey(101),
+                () -> "the restarted broker does not list the standby");
 
         sandbox.isolate(WEST);
         sandbox.twinlog(EAST, "failover");

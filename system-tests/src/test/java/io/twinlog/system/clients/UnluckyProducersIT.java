@@ -121,14 +121,17 @@ class UnluckyProducersIT {
     @Order(2)
     void anUnknownProducersSecondBatchNeverOvertakesItsFirst() {
         // This connection had the first refused. Taking the second would tell librdkafka that both are stored.
-        assertThat(west.produce(SEQUENCES, NEW_OTHER, 1, -1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(west.produce(SEQUENCES, NEW_OTHER, 1, -1).errorCode())
+                .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         assertThat(westAsJava.produceUntilAnswered(SEQUENCES, NEW_JAVA, 1).errorCode())
                 .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
 
         for (int sequence = 0; sequence < 2; sequence++) {
             assertThat(west.produceUntilAnswered(SEQUENCES, NEW_OTHER, sequence).errorCode())
                     .isZero();
-            assertThat(westAsJava.produceUntilAnswered(SEQUENCES, NEW_JAVA, sequence).errorCode())
+            assertThat(westAsJava
+                            .produceUntilAnswered(SEQUENCES, NEW_JAVA, sequence)
+                            .errorCode())
                     .isZero();
         }
     }
@@ -233,7 +236,8 @@ class UnluckyProducersIT {
                     .all());
             Await.until(
                     LIMIT,
-                    () -> get(admin.listPartitionReassignments().reassignments()).isEmpty(),
+                    () -> get(admin.listPartitionReassignments().reassignments())
+                            .isEmpty(),
                     () -> "the coordinator's log has not moved");
         }
     }
