@@ -67,9 +67,9 @@ final class LocalMetadata {
     }
 
     /** A switchover changes its link's state several times, and each catalog made anew would lengthen its pause. */
-    private static Map<LinkSpec, Integer> roles(LinkView view) {
+    private static Map<LinkSpec, Boolean> roles(LinkView view) {
         return view.links().stream()
-                .collect(Collectors.toMap(Link::spec, link -> link.state().localBand()));
+                .collect(Collectors.toMap(Link::spec, link -> link.phase().writerSide()));
     }
 
     Seen seen() {

@@ -87,7 +87,12 @@ final class Job {
     /** A named and timed phase, which is tried until it works. */
     <R> CompletableFuture<R> phase(String name, String what, Supplier<CompletableFuture<R>> attempt) {
         doing(what);
-        return timeline.time(name, () -> retry(attempt));
+        return timed(name, () -> retry(attempt));
+    }
+
+    <R> CompletableFuture<R> timed(String name, Supplier<CompletableFuture<R>> work) {
+        LOG.info("Flip step: link={} step={}", link.name(), name);
+        return timeline.time(name, work);
     }
 
     CompletableFuture<Link> commit(Transitions.Move move, Supplier<Map<String, String>> attachments) {

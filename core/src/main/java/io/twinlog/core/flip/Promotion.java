@@ -88,7 +88,7 @@ final class Promotion {
      */
     private CompletableFuture<Done> outlastLeases(Order order) {
         if (order.vouched()) {
-            return job.timeline.time("lease_wait", () -> job.sleep(LeaseRules.WAIT));
+            return job.timed("lease_wait", () -> job.sleep(LeaseRules.WAIT));
         }
         CompletableFuture<Done> own = job.call(
                         Address.CONTROLLER,
@@ -98,9 +98,8 @@ final class Promotion {
         CompletableFuture<Done> whole = job.sleep(LeaseRules.WAIT);
         CompletableFuture<Done> standbys =
                 own.exceptionallyCompose(unknown -> whole).applyToEither(whole, done -> done);
-        return job.timeline
-                .time("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
-                .thenCompose(witness -> job.timeline.time(
+        return job.timed("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
+                .thenCompose(witness -> job.timed(
                         "lease_wait",
                         () -> job.sleep(LeaseRules.waitAfter(witness.quietMs())).thenCompose(over -> standbys)));
     }
