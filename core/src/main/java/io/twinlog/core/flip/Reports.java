@@ -55,7 +55,8 @@ final class Reports {
                 List.of(),
                 List.of(),
                 report.phaseMs(),
-                null);
+                null,
+                List.of());
     }
 
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
