@@ -7,6 +7,7 @@ import io.twinlog.lab.drill.plan.Profiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,14 +53,21 @@ final class DrillCommand extends Narrated {
         failIf(!report.passed());
     }
 
+    static final class Names implements Iterable<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return Profiles.NAMES.iterator();
+        }
+    }
+
     /** Which drill to run. */
     static final class Choice {
         @Option(
                 names = "--profile",
                 defaultValue = "smoke",
                 paramLabel = "NAME|FILE",
-                description =
-                        "smoke (the default), chaos, chaos-small, chaos-short, fifty-flips, torn, wide, kestrel-local, kestrel, or a file.")
+                description = "One of ${COMPLETION-CANDIDATES}, or a file (${DEFAULT-VALUE}).",
+                completionCandidates = Names.class)
         String name;
 
         @Option(

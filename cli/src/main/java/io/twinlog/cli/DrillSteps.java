@@ -155,7 +155,7 @@ final class DrillSteps {
         @Parameters(
                 paramLabel = "STEP",
                 description =
-                        "switchover, rejoin, or after you have taken the writer down: failover, failover-silent or failover-isolated.")
+                        "switchover, rejoin, elections, or after you have taken the writer down: failover, failover-silent or failover-isolated.")
         String step;
 
         @Mixin

@@ -90,6 +90,11 @@ public final class ManualDrill {
                                         List.of("--json", "--bootstrap-server", addresses.direct(site)))
                                 .flatMap(List::stream)
                                 .toList()));
+        if (step == Step.ELECTIONS) {
+            long startUs = Clock.nowUs();
+            operator.rotateLeaders(addresses);
+            return Clock.seconds(Clock.nowUs() - startUs);
+        }
         if (!step.isCommand()) {
             throw new Refusal(
                     "'" + step + "' is not a flip; cause it yourself and note it with 'twinlog drill fault'.");

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
+import io.twinlog.lab.drill.load.Bootstraps;
+import io.twinlog.lab.drill.load.LeaderRotation;
 import io.twinlog.lab.drill.load.Payload;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
@@ -162,6 +164,10 @@ final class Operator {
         } finally {
             fault(new Fault(what, startUs, Clock.nowUs(), 0));
         }
+    }
+
+    void rotateLeaders(Bootstraps addresses) {
+        during("elections in every partition", () -> LeaderRotation.run(layout, addresses, writer()));
     }
 
     void problem(String problem) {

@@ -81,6 +81,10 @@ final class Scenario {
             case REJOIN -> rejoin();
             case FAULT -> cause(faults.draw(running()), running());
             case UNCLEAN_ELECTION, UNCLEAN_ELECTIONS -> electUncleanly(step);
+            case ELECTIONS -> {
+                narrator.accept("Passing the lead of every partition of " + operator.writer() + " round its replicas.");
+                operator.rotateLeaders(addresses);
+            }
             default -> flip(step);
         }
         load.awaitAllAtWork(CLIENTS_LIMIT);

@@ -32,7 +32,11 @@ public final class Profiles {
             "torn",
             "wide",
             "kestrel-local",
-            "kestrel");
+            "kestrel",
+            "kestrel-unclean",
+            "kestrel-epochs",
+            "kestrel-crash",
+            "kestrel-stock");
     private static final String DEFAULT = "smoke";
     private static final String BASE = "base";
     private static final String KAFKA = "kafka.";

@@ -17,6 +17,8 @@ public enum Step {
     FAILOVER_UNCLEAN,
     /** Brings the old writer back and makes it the standby. */
     REJOIN,
+    /** Makes the writer elect cleanly, many times over in every partition. */
+    ELECTIONS,
     /** Makes the writer elect a replica that is behind. */
     UNCLEAN_ELECTION,
     /** Two of those back to back, while the standby is cut off. */
