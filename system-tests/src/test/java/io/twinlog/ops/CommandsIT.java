@@ -153,6 +153,9 @@ class CommandsIT {
             log.write(0x7f);
         }
         sandbox.twinlog(EAST, "link", "pause");
+        CommandRun check = sandbox.run(EAST, "check");
+        assertThat(check.exitCode()).isEqualTo(1);
+        assertThat(check.json().path("problems").findValuesAsText("code")).contains("paused");
         await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
             AtomicInteger left = new AtomicInteger(10);
             write(() -> left.getAndDecrement() > 0);

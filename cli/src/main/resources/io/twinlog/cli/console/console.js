@@ -72,7 +72,9 @@ function headline(picture, statuses) {
 }
 
 function drawProblems(statuses) {
-  const distinct = new Map(statuses.flatMap((status) => status.problems).map((problem) => [problem.text, problem]));
+  // Each cluster also passes on what the other reports.
+  const own = (problem) => problem.text.replace(/^The (writer|standby) reports: /, "");
+  const distinct = new Map(statuses.flatMap((status) => status.problems).map((problem) => [own(problem), problem]));
   const problems = [...distinct.values()].sort((a, b) => b.blocking - a.blocking);
   byId("problems-section").hidden = problems.length === 0;
   byId("problems").replaceChildren(

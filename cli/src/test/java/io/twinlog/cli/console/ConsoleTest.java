@@ -54,6 +54,7 @@ class ConsoleTest {
                 .contains("No cluster that answers is the writer.", "Standby, promotable", "12,000 in 120 topics")
                 .contains("<dt>Lag in records</dt><dd>unknown</dd>")
                 .contains("Problem &lt;u id=planted&gt;", "Summary &lt;u id=planted&gt;", "Error &lt;u id=planted&gt;")
+                .containsOnlyOnce("Problem &lt;u")
                 .doesNotContain("<u ");
     }
 
@@ -78,7 +79,9 @@ class ConsoleTest {
                 lags,
                 Map.of(),
                 List.of(new SyncHealth("witness", 100L, null)),
-                List.of(new Problem("code", true, "Problem " + MARKUP, MARKUP)));
+                List.of(
+                        new Problem("code", true, "Problem " + MARKUP, MARKUP),
+                        new Problem("code", true, "The writer reports: Problem " + MARKUP, MARKUP)));
         return new Picture(
                 MARKUP,
                 MARKUP,

@@ -33,6 +33,13 @@ public final class Statuses {
         Findings found =
                 (peer == null ? local : local.withPeer(peer, writerSide ? "standby" : "writer")).covering(topics);
         List<Problem> problems = new ArrayList<>(protocol.problems());
+        if (link.spec().paused()) {
+            problems.add(new Problem(
+                    "paused",
+                    true,
+                    "Mirroring is paused, so a failover loses all that has been written since.",
+                    "Run 'twinlog link resume'."));
+        }
         problems.addAll(found.problems());
         // While the other cluster is silent every sync fails, and the protocol has said why.
         if (peerState != null) {
