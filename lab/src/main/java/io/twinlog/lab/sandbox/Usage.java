@@ -10,10 +10,11 @@ import java.util.Objects;
  * What a node holds on to.
  *
  * @param heapKb of live objects
- * @param files open descriptors, sockets included
+ * @param files open descriptors, sockets included, beyond one for each of the segments
+ * @param segments Kafka's log segments and metadata snapshots that are open, which go only with their retention
  * @param metadataKb the newest snapshot of the metadata log, which is its live state
  */
-public record Usage(long heapKb, long threads, long files, long metadataKb) {
+public record Usage(long heapKb, long threads, long files, long segments, long metadataKb) {
     static Usage of(Node node, long pid) {
         String jcmd = Path.of(JavaProcess.java()).resolveSibling("jcmd").toString();
         // The histogram collects first, and its last word is the total of bytes.
@@ -25,11 +26,12 @@ public record Usage(long heapKb, long threads, long files, long metadataKb) {
                 .max(Comparator.naturalOrder())
                 .map(File::length)
                 .orElse(0L);
-        return new Usage(
+        File[] descriptors = list(Path.of("/proc/" + pid, "fd"));
+ long segments = Arrays.stream(descriptors).map(descriptor -> Disk.io(descriptor::getCanonicalPath)).filter(file -> file.matches(".*/[0-9-]{20,}\\.(log|checkpoint)")).distinct().count();
+ return new Usage(
                 Long.parseLong(words[words.length - 1]) / 1_000,
                 list(Path.of("/proc/" + pid, "task")).length,
-                list(Path.of("/proc/" + pid, "fd")).length,
-                snapshotBytes / 1_000);
+                descriptors.length - segments, segments, snapshotBytes / 1_000);
     }
 
     private static File[] list(Path folder) {

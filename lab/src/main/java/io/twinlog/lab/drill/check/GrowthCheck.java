@@ -19,7 +19,10 @@ public final class GrowthCheck {
 
     private GrowthCheck() {}
 
-    /** Compares the median of the last fifth of the samples with that of the second fifth. */
+    /**
+     * Compares the medians of the second fifth of the samples, of the last fifth, and of those between. A leak shows in both
+     * steps, whereas Kafka's controller takes another buffer of 8 MiB for its pool at one moment.
+     */
     public static Verdict judge(List<Map<String, Usage>> samples) {
         Findings findings = new Findings();
         Map<String, Number> figures = new LinkedHashMap<>();
@@ -33,8 +36,8 @@ public final class GrowthCheck {
             for (String node : samples.get(0).keySet()) {
                 long early = median(samples.subList(part, 2 * part), node, measure);
                 long late = median(samples.subList(samples.size() - part, samples.size()), node, measure);
-                most = Math.max(most, late - early);
-                if (late - early > early / 10 + measure.slack()) {
+                long middle = median(samples.subList(2 * part, samples.size() - part), node, measure); most = Math.max(most, late - early);
+ if (2 * Math.min(middle - early, late - middle) > early / 10 + measure.slack()) {
                     findings.add(
                             Rule.NO_GROWTH, "%s of %s went from %d to %d".formatted(measure.name(), node, early, late));
                 }

@@ -13,6 +13,8 @@ import static io.twinlog.lab.drill.check.Story.read;
 import static io.twinlog.lab.drill.check.Story.us;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
@@ -348,7 +350,7 @@ class CheckerTest {
     @Test
     void catchesAThreadThatEachFlipLeavesBehind() {
         IntFunction<List<Violation>> leaking = each -> GrowthCheck.judge(IntStream.range(0, 50)
-                        .mapToObj(flip -> Map.of("east/101", new Usage(90_000, 100 + each * flip, 400, 30)))
+                        .mapToObj(flip -> Map.of("east/101", new Usage(90_000, 100 + each * flip, 400, 0, 30)))
                         .toList())
                 .violations();
         assertThat(leaking.apply(0)).isEmpty();
@@ -358,7 +360,13 @@ class CheckerTest {
     }
 
     @Test
-    void failsWithoutBlamingAPromiseIfTheFinalReadingIsMissing() throws IOException {
+ void tellsOneMoreBufferFromALeak() {
+   Function<IntUnaryOperator, List<Violation>> heap = kb -> GrowthCheck.judge(IntStream.range(0, 50).mapToObj(flip -> Map.of("east/191", new Usage(38_000 + kb.applyAsInt(flip), 60, 80, 0, 30))).toList()).violations();
+   assertThat(heap.apply(flip -> flip < 33 ? 0 : 8_389)).isEmpty();
+   assertThat(heap.apply(flip -> 300 * flip)).hasSize(1);
+ }
+
+ @Test void failsWithoutBlamingAPromiseIfTheFinalReadingIsMissing() throws IOException {
         story.events.removeIf(event -> event instanceof Stopped
                 || (event instanceof Read read && read.reader().role() == Role.SCANNER));
         assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("steps-done");
