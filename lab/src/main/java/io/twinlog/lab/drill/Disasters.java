@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -51,9 +52,12 @@ final class Disasters {
                 sandbox.heal(writer.other().toString());
             }
             case FAILOVER_UNCLEAN -> {
-                electUncleanly(writer, 2, true);
+                boolean hears = random.nextBoolean();
+                // A standby that hears empties a compacted copy to copy it again, and by design a failover leaves that
+                // closed.
+                electUncleanly(writer, 2, true, topic -> !hears || !layout.compacted(topic));
                 Faults.sleep(WRITING_MS);
-                if (random.nextBoolean()) {
+                if (hears) {
                     sandbox.heal(writer.toString());
                     Faults.sleep(random.nextLong(HEARING_MS));
                 }
@@ -84,18 +88,18 @@ final class Disasters {
     }
 
     void electUncleanly(Site writer) {
-        electUncleanly(writer, 2, false);
+        electUncleanly(writer, 2, false, topic -> true);
     }
 
     /** The standby has the first history, and next hears of the third. */
     void electUncleanlyTwice(Site writer) {
-        electUncleanly(writer, 2, true);
-        electUncleanly(writer, 1, true);
+        electUncleanly(writer, 2, true, topic -> true);
+        electUncleanly(writer, 1, true, topic -> true);
         sandbox.heal(writer.toString());
     }
 
     /** Lets some brokers miss writes, then makes them lead. */
-    private void electUncleanly(Site writer, int third, boolean unheard) {
+    private void electUncleanly(Site writer, int third, boolean cutOff, IntPredicate topics) {
         long startUs = Clock.nowUs();
         List<Node> behind = everyThirdBroker(writer, third);
         List<Node> ahead = sandbox.cluster(writer.toString()).brokers().stream()
@@ -104,18 +108,20 @@ final class Disasters {
         behind.parallelStream().forEach(broker -> sandbox.stop(broker.name()));
         Faults.sleep(FALLING_BEHIND_MS);
         ahead.forEach(broker -> sandbox.kill(broker.name()));
-        if (unheard) {
+        if (cutOff) {
             sandbox.cut(writer.toString(), writer.other().toString());
             sandbox.cut(writer.other().toString(), writer.toString());
         }
         Map<Integer, Tear> tears = ReplicaLog.tears(layout, folders(behind), folders(ahead));
+        tears.keySet().removeIf(partition -> !topics.test(layout.topicOf(partition)));
         behind.forEach(broker -> sandbox.launch(broker.name()));
         behind.forEach(broker -> sandbox.start(broker.name()));
         Topics.electUncleanly(
                 layout,
                 addresses,
                 behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(",")),
-                behind.size());
+                behind.size(),
+                topics);
         long electedUs = Clock.nowUs();
         sandbox.start(writer.toString());
         Topics.awaitInSync(layout, addresses, writer);

@@ -27,11 +27,17 @@ public record Usage(long heapKb, long threads, long files, long segments, long m
                 .map(File::length)
                 .orElse(0L);
         File[] descriptors = list(Path.of("/proc/" + pid, "fd"));
- long segments = Arrays.stream(descriptors).map(descriptor -> Disk.io(descriptor::getCanonicalPath)).filter(file -> file.matches(".*/[0-9-]{20,}\\.(log|checkpoint)")).distinct().count();
- return new Usage(
+        long segments = Arrays.stream(descriptors)
+                .map(descriptor -> Disk.io(descriptor::getCanonicalPath))
+                .filter(file -> file.matches(".*/[0-9-]{20,}\\.(log|checkpoint)"))
+                .distinct()
+                .count();
+        return new Usage(
                 Long.parseLong(words[words.length - 1]) / 1_000,
                 list(Path.of("/proc/" + pid, "task")).length,
-                descriptors.length - segments, segments, snapshotBytes / 1_000);
+                descriptors.length - segments,
+                segments,
+                snapshotBytes / 1_000);
     }
 
     private static File[] list(Path folder) {

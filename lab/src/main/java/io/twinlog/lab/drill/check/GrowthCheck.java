@@ -36,8 +36,9 @@ public final class GrowthCheck {
             for (String node : samples.get(0).keySet()) {
                 long early = median(samples.subList(part, 2 * part), node, measure);
                 long late = median(samples.subList(samples.size() - part, samples.size()), node, measure);
-                long middle = median(samples.subList(2 * part, samples.size() - part), node, measure); most = Math.max(most, late - early);
- if (2 * Math.min(middle - early, late - middle) > early / 10 + measure.slack()) {
+                long middle = median(samples.subList(2 * part, samples.size() - part), node, measure);
+                most = Math.max(most, late - early);
+                if (2 * Math.min(middle - early, late - middle) > early / 10 + measure.slack()) {
                     findings.add(
                             Rule.NO_GROWTH, "%s of %s went from %d to %d".formatted(measure.name(), node, early, late));
                 }

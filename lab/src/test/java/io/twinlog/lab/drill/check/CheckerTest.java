@@ -13,8 +13,6 @@ import static io.twinlog.lab.drill.check.Story.read;
 import static io.twinlog.lab.drill.check.Story.us;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
@@ -35,7 +33,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -360,13 +360,17 @@ class CheckerTest {
     }
 
     @Test
- void tellsOneMoreBufferFromALeak() {
-   Function<IntUnaryOperator, List<Violation>> heap = kb -> GrowthCheck.judge(IntStream.range(0, 50).mapToObj(flip -> Map.of("east/191", new Usage(38_000 + kb.applyAsInt(flip), 60, 80, 0, 30))).toList()).violations();
-   assertThat(heap.apply(flip -> flip < 33 ? 0 : 8_389)).isEmpty();
-   assertThat(heap.apply(flip -> 300 * flip)).hasSize(1);
- }
+    void tellsOneMoreBufferFromALeak() {
+        Function<IntUnaryOperator, List<Violation>> heap = kb -> GrowthCheck.judge(IntStream.range(0, 50)
+                        .mapToObj(flip -> Map.of("east/191", new Usage(38_000 + kb.applyAsInt(flip), 60, 80, 0, 30)))
+                        .toList())
+                .violations();
+        assertThat(heap.apply(flip -> flip < 33 ? 0 : 8_389)).isEmpty();
+        assertThat(heap.apply(flip -> 300 * flip)).hasSize(1);
+    }
 
- @Test void failsWithoutBlamingAPromiseIfTheFinalReadingIsMissing() throws IOException {
+    @Test
+    void failsWithoutBlamingAPromiseIfTheFinalReadingIsMissing() throws IOException {
         story.events.removeIf(event -> event instanceof Stopped
                 || (event instanceof Read read && read.reader().role() == Role.SCANNER));
         assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("steps-done");
