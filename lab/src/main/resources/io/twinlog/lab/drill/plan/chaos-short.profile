@@ -8,4 +8,3 @@ stock_groups = 12
 steps = switchover, failover-isolated, rejoin
 faults_in_flips = true
 compacted = true
-fault_moments = start, opened, arming

@@ -18,4 +18,3 @@ warmup_s = 15
 steps = switchover, fault, failover-isolated, rejoin, unclean-election|unclean-elections, failover-silent, rejoin, failover-lagging|failover-unclean, rejoin, switchover
 faults_in_flips = true
 compacted = true
-fault_moments = start, opened, arming
