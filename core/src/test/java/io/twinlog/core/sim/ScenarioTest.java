@@ -3,6 +3,8 @@ package io.twinlog.core.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseRules;
@@ -225,8 +227,12 @@ class ScenarioTest {
     }
 
     private void order(SimCluster cluster, Kind kind, long timeoutMs) {
-        world.network.enter(
-                cluster, new Operator.StartFlip(null, kind, false, timeoutMs, false), (answer, failure) -> {});
+        world.network.enter(cluster, new Operator.StartFlip(null, kind, false, timeoutMs, false), (answer, failure) -> {
+            // As the command does.
+            if (failure != null && Futures.cause(failure) instanceof NoAnswer) {
+                world.clock.after(200, () -> order(cluster, kind, timeoutMs));
+            }
+        });
     }
 
     private void runUntil(BooleanSupplier condition) {
