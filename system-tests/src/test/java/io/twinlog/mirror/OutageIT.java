@@ -12,12 +12,16 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
@@ -71,13 +75,7 @@ class OutageIT {
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
         shared = east.create("shared", LENIENT, 101);
-        east.write(shared, List.of("east=1"));
-        TopicPartition own = west.create("own-west", LENIENT, 201);
-        idleOnWest = west.producer(Map.of("connections.max.idle.ms", 500));
-        PRODUCERS.add(idleOnWest);
-        Site.send(idleOnWest, own, "own=1");
-        assertThat(producerId(west, own)).isEqualTo(producerId(east, shared));
-
+        idleOnWest = producerWithAnIdThatEastHasIssuedToo();
         keys = east.create("keys", COMPACTED, 101, 102, 103);
         moved = east.create("moved", COMPACTED, 101, 102);
         large = east.create("large", COMPACTED, 101, 102, 103);
@@ -173,7 +171,7 @@ class OutageIT {
     void aProducerThatWasIdleOnTheStandbyIsNotTakenForTheWritersOfTheSameId() {
         Site.send(idleOnWest, shared, "west=1");
 
-        assertThat(west.read(shared)).containsExactly("east=1", "west=1");
+        assertThat(west.read(shared)).endsWith("east=1", "west=1");
     }
 
     @Test
@@ -256,11 +254,29 @@ class OutageIT {
                 .toList();
     }
 
-    private static long producerId(Site site, TopicPartition partition) {
-        return site.admin(admin -> admin.describeProducers(List.of(partition)).partitionResult(partition))
+    /** Each broker has a block of IDs, and a producer asks any of them, so it may take a few on each side. */
+    private static KafkaProducer<String, String> producerWithAnIdThatEastHasIssuedToo() {
+        TopicPartition own = west.create("own-west", LENIENT, 201);
+        Map<Long, KafkaProducer<String, String>> onWest = new HashMap<>();
+        Set<Long> both = new HashSet<>();
+        while (both.isEmpty()) {
+            east.write(shared, List.of("east=1"));
+            var producer = west.producer(Map.of("connections.max.idle.ms", 500));
+            PRODUCERS.add(producer);
+            Site.send(producer, own, "own=1");
+            producerIds(west, own).forEach(id -> onWest.putIfAbsent(id, producer));
+            producerIds(east, shared).stream().filter(onWest::containsKey).forEach(both::add);
+        }
+        return onWest.get(both.iterator().next());
+    }
+
+    private static List<Long> producerIds(Site site, TopicPartition partition) {
+        return site
+                .admin(admin -> admin.describeProducers(List.of(partition)).partitionResult(partition))
                 .activeProducers()
-                .get(0)
-                .producerId();
+                .stream()
+                .map(ProducerState::producerId)
+                .toList();
     }
 
     private static KafkaProducer<String, String> begin(TopicPartition partition, String record) {
