@@ -18,6 +18,11 @@ Kafka's recovery rebuilds missing epochs from the batches above the recovery poi
 and otherwise after 15 s. Recovery does not remove epochs, so a truncation that removes one writes the file at once. A system
 test kills a follower before the write, and checks the rebuilt file.
 
+A drill then found a leader whose file lacked an epoch after a clean restart, in one partition of 180. It told its followers
+for ever that they had diverged. A cut rolls the segment, whose flush writes the file in the background, just as the abort marker
+begins the new epoch. The log was marked as unwritten with `putIfAbsent`, which we had taken to wait for the write, since that runs
+inside `computeIfPresent` on the same key. It does not: it saw the entry that was about to be removed. `EpochCheckpointsTest` has the race.
+
 | One write to every partition after a switchover, ms | Written at once | Deferred |
 |---|---|---|
 | First round | 3,615, 5,056, 5,441, 4,565 | 1,237, 990, 1,697, 1,673 |

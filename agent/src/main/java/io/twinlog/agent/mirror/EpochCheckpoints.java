@@ -22,7 +22,8 @@ final class EpochCheckpoints {
             return false;
         }
         Internals.assignEpochInMemory(log, leaderEpoch, start);
-        unwritten.putIfAbsent(log, System.nanoTime());
+        // Unlike putIfAbsent, this waits for a write that is under way, which may have missed the epoch.
+        unwritten.merge(log, System.nanoTime(), (since, now) -> since);
         return true;
     }
 

@@ -5,21 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.util.KafkaScheduler;
-import org.apache.kafka.storage.internals.log.LogConfig;
-import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.ProducerStateManager;
-import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,20 +27,7 @@ class ProducerSnapshotsTest {
     @BeforeEach
     void takeSnapshotsAt10And20And30(@TempDir Path folder) throws IOException {
         scheduler.startup();
-        log = UnifiedLog.create(
-                folder.resolve("topic-0").toFile(),
-                new LogConfig(Map.of()),
-                0,
-                0,
-                scheduler,
-                new BrokerTopicStats(),
-                Time.SYSTEM,
-                60_000,
-                new ProducerStateManagerConfig(86_400_000, false),
-                600_000,
-                new LogDirFailureChannel(1),
-                true,
-                Optional.of(Uuid.randomUuid()));
+        log = TestLogs.create(folder, scheduler);
         for (int sequence = 0; sequence < 32; sequence++) {
             if (sequence % 10 == 0) {
                 snapshots.renew(Set.of(log));
