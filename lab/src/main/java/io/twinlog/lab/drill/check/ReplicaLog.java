@@ -122,11 +122,14 @@ public final class ReplicaLog implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        // The file begins at the log start, which may lie within a segment.
+        // The file begins at the log start, which may lie within a segment. Its last epochs are written late, and
+        // rebuilt after a crash.
+        int lastFiled = epochs.isEmpty() ? -1 : epochs.lastEntry().getValue();
         return batches.stream()
+                .filter(batch -> batch.partitionLeaderEpoch() <= lastFiled)
                 .filter(batch -> Optional.ofNullable(epochs.floorEntry(batch.baseOffset()))
-                        .map(entry -> entry.getValue() != batch.partitionLeaderEpoch())
-                        .orElse(epochs.isEmpty()))
+                        .filter(entry -> entry.getValue() != batch.partitionLeaderEpoch())
+                        .isPresent())
                 .findFirst()
                 .map(batch -> "offset " + batch.baseOffset() + " has leader epoch " + batch.partitionLeaderEpoch()
                         + ", but the epochs begin at " + epochs);

@@ -48,7 +48,7 @@ class ReplicaLogTest {
                 segment.append(batch);
             }
         }
-        Files.writeString(folder.resolve("leader-epoch-checkpoint"), "0\n2\n0 0\n1 1\n");
+        Files.writeString(folder.resolve("leader-epoch-checkpoint"), "0\n3\n0 0\n1 1\n3 3\n");
         return List.of(dir.resolve(name));
     }
 
@@ -79,6 +79,10 @@ class ReplicaLogTest {
 
     @Test
     void catchesAnEpochThatAReplicaDidNotFile() throws IOException {
+        broker("late", data(0, 0, 1), data(1, 1, 1), data(2, 4, 1));
+        assertThat(ReplicaCheck.judge(layout, List.of(dir.resolve("late"))).violations())
+                .isEmpty();
+
         broker("a", data(0, 0, 1), data(1, 1, 1), data(2, 2, 1));
         assertThat(judge("a")).singleElement().asString().contains("epochs-filed", "offset 2 has leader epoch 2");
     }
