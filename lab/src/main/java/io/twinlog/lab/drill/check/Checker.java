@@ -84,6 +84,7 @@ public final class Checker {
                 keepWorst(figures, "switchover_write_gap_s", flip.writeGapS());
             }
             keepWorst(figures, "transactions_resume_s", flip.lastCommit().seconds());
+            keepWorst(figures, "commit_wait_s", flip.commitWaitS());
             keepWorst(figures, "metadata_requests_per_client", flip.metadataRequests());
         }
         for (Rejoin rejoin : timeline.rejoins()) {

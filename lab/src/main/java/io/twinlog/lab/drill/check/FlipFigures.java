@@ -5,6 +5,7 @@ package io.twinlog.lab.drill.check;
  *
  * @param flipS until the last partition had acknowledged and the last group was reading
  * @param lastCommit the last transactional producer to commit on the new writer
+ * @param commitWaitS the longest that a commit or abort took
  * @param writeGapS the longest time in which a partition acknowledged nothing
  * @param recordsLost acknowledged records that did not survive
  * @param metadataRequests the busiest client's, in the next minute or until the next flip
@@ -17,6 +18,7 @@ public record FlipFigures(
         Last lastWrite,
         Last lastRead,
         Last lastCommit,
+        double commitWaitS,
         double writeGapS,
         long recordsLost,
         long metadataRequests,

@@ -126,6 +126,17 @@ final class FlipTimes implements Check {
                 .collect(Collectors.toMap(end -> Client.ownerOf(end.transaction()), Ended::doneUs, Math::min));
     }
 
+    /** Of those from the flip's start to each producer's first after it. Unlike that, it has none of the load's pauses. */
+    private long longestCommitUs(Flip flip) {
+        Map<Client, Long> resumedUs = firstCommitsUs(flip);
+        return evidence.general(Ended.class)
+                .filter(end -> end.doneUs() > flip.startUs()
+                        && end.doneUs() <= resumedUs.getOrDefault(Client.ownerOf(end.transaction()), 0L))
+                .mapToLong(end -> end.doneUs() - end.endingUs())
+                .max()
+                .orElse(0);
+    }
+
     private void requireCommits(Flip flip) {
         Set<Client> committed = firstCommitsUs(flip).keySet();
         IntStream.range(0, evidence.layout().profile().openTransactions())
@@ -164,6 +175,7 @@ final class FlipTimes implements Check {
                 write,
                 read,
                 last(flip, firstCommitsUs(flip), Client::withStyle),
+                Clock.seconds(longestCommitUs(flip)),
                 Clock.seconds(tally.gapUs.get()),
                 tally.lost.sum(),
                 busiest.map(Map.Entry::getValue).orElse(0L),
