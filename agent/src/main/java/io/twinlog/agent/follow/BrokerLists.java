@@ -21,7 +21,7 @@ final class BrokerLists {
      * rest are gone; one that does not may wait five minutes before it tries its bootstrap servers again.
      */
     static void addSpares(Request request, MetadataResponse response, List<Node> spares) {
-        if (isAdmin(request.header().clientId())) {
+        if (!usesTopics(response) && isAdmin(request.header().clientId())) {
             return;
         }
         var brokers = response.data().brokers();
@@ -46,6 +46,11 @@ final class BrokerLists {
                         .forEach(partition -> partition
                                 .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
                                 .setLeaderId(MetadataResponse.NO_LEADER_ID)));
+    }
+
+    /** An admin client names no topic when it asks for the brokers, all of which it may then call. */
+    static boolean usesTopics(MetadataResponse response) {
+        return !response.data().topics().isEmpty();
     }
 
     /** Only saves retries: an admin client that is not recognised is turned away by the standby, and goes on. */

@@ -222,7 +222,7 @@ public final class Following implements Component {
             BrokerLists.addSpares(
                     request,
                     metadata,
-                    watch.spares(link, listener, !metadata.data().topics().isEmpty()));
+                    watch.spares(link, listener, BrokerLists.usesTopics(metadata)));
         }
         return response;
     }
