@@ -219,10 +219,7 @@ public final class Following implements Component {
             BrokerLists.keepOnly(broker.brokerId(), metadata);
             BrokerLists.addSpares(request, metadata, watch.peer().brokers(listener));
         } else {
-            BrokerLists.addSpares(
-                    request,
-                    metadata,
-                    watch.spares(link, listener, BrokerLists.usesTopics(metadata)));
+            BrokerLists.addSpares(request, metadata, watch.spares(link, listener, BrokerLists.usesTopics(metadata)));
         }
         return response;
     }

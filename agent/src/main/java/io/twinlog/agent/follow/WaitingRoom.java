@@ -21,6 +21,8 @@ import org.apache.kafka.network.Request;
 final class WaitingRoom {
     /** Below the request timeout that the manual gives for leaving a silent region. */
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** Outlasts the lease wait, since a refusal just before the link opens costs a round of metadata and a connection. */
+    private static final long OPENING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4600);
 
     private static final Duration TICK = Duration.ofMillis(10);
     /** Kafka reads one request of a connection at a time, so this is a number of connections. */
@@ -44,7 +46,7 @@ final class WaitingRoom {
 
     /** Takes a request, to be handled anew when the wait is over. False if it has waited long enough. */
     boolean keep(Request request, Wait wait) {
-        if (isOverdue(request) || !seats.tryAcquire()) {
+        if (isOverdue(request, wait) || !seats.tryAcquire()) {
             return false;
         }
         loop.execute(() -> {
@@ -71,13 +73,14 @@ final class WaitingRoom {
 
     private void resume(Wait wait, Queue<Request> queue) {
         boolean over = isOver.test(wait);
-        while (!queue.isEmpty() && (over || isOverdue(queue.element()))) {
+        while (!queue.isEmpty() && (over || isOverdue(queue.element(), wait))) {
             seats.release();
             requests.resume(queue.remove());
         }
     }
 
-    private static boolean isOverdue(Request request) {
-        return System.nanoTime() - request.startTimeNanos() > MAX_WAIT_NANOS;
+    private static boolean isOverdue(Request request, Wait wait) {
+        return System.nanoTime() - request.startTimeNanos()
+                > (wait.route() == Route.OPENING ? OPENING_WAIT_NANOS : MAX_WAIT_NANOS);
     }
 }
