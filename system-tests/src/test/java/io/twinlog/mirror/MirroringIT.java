@@ -14,10 +14,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -150,6 +152,37 @@ class MirroringIT {
             assertThatThrownBy(() -> reader.poll(Duration.ofSeconds(60))).isInstanceOf(LogTruncationException.class);
         }
         sandbox.start("east/102");
+    }
+
+    @Test
+    void aValueThatWasCompactedAwayForATransactionComesBackWhenAnElectionTearsOffItsCommit() throws Exception {
+        Map<String, String> settings = new HashMap<>(COMPACTED);
+        settings.put("min.insync.replicas", "1");
+        TopicPartition partition = east.create("uncommitted", settings, 102, 103);
+        east.write(partition, List.of("k=old"));
+        try (var producer = east.producer(Map.of("transactional.id", "uncommitted"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            Site.send(producer, partition, "k=new");
+            // Past segment.ms, so that the cleaner can take both values but not the marker.
+            Thread.sleep(300);
+            east.write(partition, List.of(Site.FILLER));
+            sandbox.stop("east/103");
+            producer.commitTransaction();
+        }
+        Supplier<Stream<ReplicaFiles>> others =
+                () -> Stream.concat(Stream.of(east.replica(partition, 102)), west.replicas(partition).stream());
+        eventually()
+                .until(() -> others.get().allMatch(replica -> replica.records().equals(List.of("k=new", Site.FILLER))));
+
+        sandbox.stop("east/102");
+        sandbox.start("east/103");
+        east.elect(partition, ElectionType.UNCLEAN, 103);
+        sandbox.start("east/102");
+
+        eventually()
+                .untilAsserted(() -> assertThat(others.get().map(ReplicaFiles::records))
+                        .containsOnly(List.of("k=old", "k=new", Site.FILLER)));
     }
 
     @Test

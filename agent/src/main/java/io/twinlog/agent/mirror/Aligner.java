@@ -162,7 +162,14 @@ final class Aligner {
                 source.log().lineage(),
                 copy.compaction.cleanedBelow(route.leader(), source.log()),
                 Math.min(source.log().conflict(), copy.conflict()));
-        return new Plan(copy, route, source, own.lineage(), Alignment.of(own, theirs, link.generation(), source.cut()));
+        Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cut());
+        if (alignment.restart() == Restart.NONE
+                && alignment.keepBelow() > own.lineage().start()
+                && alignment.keepBelow() < own.lineage().end()
+                && UndoneCommits.spoil(copy.leader.log(), own.cleanedBelow(), alignment.keepBelow())) {
+            alignment = new Alignment(alignment.keepBelow(), Restart.COPY_CLEANED);
+        }
+        return new Plan(copy, route, source, own.lineage(), alignment);
     }
 
     private void attach(Link link, List<Plan> plans) {

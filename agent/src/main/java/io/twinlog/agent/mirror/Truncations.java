@@ -52,8 +52,10 @@ final class Truncations {
 
     /** Where a follower must truncate to. If it compacted with what it now drops, it starts again. */
     static long followerOffset(Broker broker, UnifiedLog log, long offset) {
-        boolean spoilt = offset < log.activeSegment().baseOffset()
-                && Internals.cleanedBelow(broker).getOrDefault(log.topicPartition(), 0L) > offset;
+        boolean spoilt =
+                (offset < log.activeSegment().baseOffset() || (log.config().compact && offset < log.logEndOffset()))
+                        && UndoneCommits.spoil(
+                                log, Internals.cleanedBelow(broker).getOrDefault(log.topicPartition(), 0L), offset);
         return spoilt ? Math.min(offset, log.logStartOffset()) : offset;
     }
 }

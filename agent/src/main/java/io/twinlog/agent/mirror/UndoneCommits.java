@@ -18,18 +18,24 @@ import org.slf4j.LoggerFactory;
 
 /** Finds the transactions that a truncation will take the commit from, so that they can be recorded before it. */
 final class UndoneCommits {
-    private final Leader leader;
     private final UnifiedLog log;
     private final Map<Long, AbortedTransaction> open = new TreeMap<>();
 
-    private UndoneCommits(Leader leader) {
-        this.leader = leader;
-        this.log = leader.log();
+    private UndoneCommits(UnifiedLog log) {
+        this.log = log;
     }
 
     /** Those that begin below an offset and commit from it on. */
     static List<AbortedTransaction> of(Leader leader, long offset) {
-        return new UndoneCommits(leader).across(offset);
+        return new UndoneCommits(leader.log()).across(offset);
+    }
+
+    /** Whether compaction may have relied on what a truncation drops: on a record, or on the commit of one that stays. */
+    static boolean spoil(UnifiedLog log, long cleanedBelow, long offset) {
+        return cleanedBelow > offset
+                || (cleanedBelow > 0
+                        && new UndoneCommits(log)
+                                .across(offset).stream().anyMatch(undone -> undone.firstOffset() < cleanedBelow));
     }
 
     private List<AbortedTransaction> across(long offset) {
@@ -82,12 +88,16 @@ final class UndoneCommits {
             return last.offset;
         } catch (IOException | org.apache.kafka.storage.internals.log.CorruptSnapshotException e) {
             // A power loss can tear a snapshot, and Kafka then does without it too.
-            LoggerFactory.getLogger(UndoneCommits.class).info("Reading all of {}: {}", leader.name(), e.toString());
+            LoggerFactory.getLogger(UndoneCommits.class)
+                    .info("Reading all of {}: {}", log.topicPartition(), e.toString());
             return 0;
         }
     }
 
     private void begin(long producer, int producerEpoch, long offset) {
-        open.computeIfAbsent(producer, absent -> leader.aborted(producer, producerEpoch, offset));
+        var name = log.topicPartition();
+        open.computeIfAbsent(
+                producer,
+                absent -> new AbortedTransaction(producer, producerEpoch, name.topic(), name.partition(), offset));
     }
 }
