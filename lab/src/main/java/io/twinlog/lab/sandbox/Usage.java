@@ -11,7 +11,7 @@ import java.util.Objects;
  *
  * @param heapKb of live objects
  * @param files open descriptors, sockets included, beyond one for each of the segments
- * @param segments Kafka's log segments and metadata snapshots that are open, which go only with their retention
+ * @param segments Kafka's log segments, their indexes of aborts and the metadata snapshots that are open, which go only with their retention
  * @param metadataKb the newest snapshot of the metadata log, which is its live state
  */
 public record Usage(long heapKb, long threads, long files, long segments, long metadataKb) {
@@ -29,7 +29,7 @@ public record Usage(long heapKb, long threads, long files, long segments, long m
         File[] descriptors = list(Path.of("/proc/" + pid, "fd"));
         long segments = Arrays.stream(descriptors)
                 .map(descriptor -> Disk.io(descriptor::getCanonicalPath))
-                .filter(file -> file.matches(".*/[0-9-]{20,}\\.(log|checkpoint)"))
+                .filter(file -> file.matches(".*/[0-9-]{20,}\\.(log|txnindex|checkpoint)"))
                 .distinct()
                 .count();
         return new Usage(

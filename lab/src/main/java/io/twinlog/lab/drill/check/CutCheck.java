@@ -4,6 +4,8 @@ import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline.Flip;
@@ -13,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** P1 and P6: tests the reported cuts, suffixes and quarantine against what clients saw. */
 record CutCheck(Evidence evidence) implements Check {
@@ -126,11 +129,23 @@ record CutCheck(Evidence evidence) implements Check {
                         .sendOf(read)
                         .filter(partition.tears::discarded)
                         .isPresent())
-                .filter(read -> !saved.contains(new Place(read.offset(), read.id())))
+                .filter(read -> !saved.contains(new Place(read.offset(), read.id())) && !compactable(partition, read))
                 .forEach(read -> partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(read) + ", which an unclean election discarded, but it is not in the export of "
                                 + site));
+    }
+
+    /** The standby's cleaner may have come first, to an aborted record or one whose key was written again. */
+    private boolean compactable(PartitionHistory partition, Read read) {
+        Ended end = evidence.ended().get(read.transaction());
+        return partition.keys.stream()
+                .filter(own -> own.id() == read.id())
+                .anyMatch(own -> (end != null && end.outcome() != Outcome.COMMITTED)
+                        || partition.keys.stream()
+                                .filter(other -> other.key() == own.key())
+                                .flatMap(other -> Stream.ofNullable(partition.sent.get(other.id())))
+                                .anyMatch(later -> later.offset() > read.offset() && partition.tears.discarded(later)));
     }
 
     private record Place(long offset, long id) {}

@@ -149,7 +149,10 @@ final class LightGroup {
                         Collectors.mapping(cursor -> cursor.partition.partition(), Collectors.toList())))
                 .forEach((topic, indexes) ->
                         topics.add(new OffsetFetchRequestTopics().setName(topic).setPartitionIndexes(indexes)));
+        // As stock consumers ask. Otherwise Kafka answers from the high watermark, which is seconds old after all
+        // replicas crashed.
         var data = new OffsetFetchRequestData()
+                .setRequireStable(true)
                 .setGroups(
                         List.of(new OffsetFetchRequestGroup().setGroupId(name).setTopics(topics)));
         wire.send(node, OffsetFetchRequest.Builder.forTopicNames(data, false), OffsetFetchResponse.class, response -> {
