@@ -53,6 +53,8 @@ final class FlipProgress {
     }
     /** The link is open already. The report waits a little for late cuts, and so that the history has the flip too. */
     private CompletableFuture<Progress> conclude(Link link, FollowFlip call) {
+        // The pilot may not have seen the opening yet, and it is the one to time it.
+        pilots.drive(false);
         return site.await(() -> Logbook.unfinishedCuts(site, link).isEmpty(), LATE_CUTS_WAIT)
                 .thenCompose(allCut -> pilots.of(link).times.opening())
                 .thenApply(timed -> new Progress(link.name(), call.generation(), "done", report(link, call)))

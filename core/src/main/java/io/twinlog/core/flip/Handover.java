@@ -58,8 +58,9 @@ final class Handover {
         CompletableFuture<Boolean> topics = job.call(
                         Address.peer(link.spec()), new DriverCalls.MatchTopics(link), Site.QUICK)
                 .handle((matched, failure) -> failure == null);
+        CompletableFuture<Done> flushed = flushCommits();
         return job.phase("fence", "fencing the writer's brokers", this::fence)
-                .thenCompose(fenced -> job.phase("final_point", "taking the final point", this::finalPoint))
+                .thenCompose(fenced -> job.phase("final_point", "taking the final point", () -> finalPoint(flushed)))
                 .thenCompose(point ->
                         job.phase("catch_up", "waiting for the standby to catch up", () -> catchUp(point, topics)))
                 .thenCompose(caughtUp -> job.commit(
@@ -88,8 +89,13 @@ final class Handover {
                 .thenCompose(told -> job.sleep(LeaseRules.WAIT));
     }
 
-    private CompletableFuture<Positions> finalPoint() {
-        return Rounds.askAll(job.site, new Steps.FlushCommits(link.at()), Site.QUICK)
+    /** A broker does this once it has seen the fence itself, so it need not wait for the others to confirm. */
+    private CompletableFuture<Done> flushCommits() {
+        return Rounds.askAll(job.site, new Steps.FlushCommits(link.at()), Site.QUICK).thenApply(all -> Done.DONE);
+    }
+
+    private CompletableFuture<Positions> finalPoint(CompletableFuture<Done> flushedEarly) {
+        return flushedEarly.exceptionallyCompose(failure -> flushCommits())
                 .thenCompose(flushed -> job.call(Address.DRIVER, new Steps.TakeFinalPoint(link.at()), Site.LONG));
     }
 

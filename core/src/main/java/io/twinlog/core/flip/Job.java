@@ -47,6 +47,7 @@ final class Job {
 
     void drop() {
         dropped = true;
+        timeline.interrupt();
     }
 
     /** What the job is doing and what is in its way; null if it has nothing to do. */

@@ -116,6 +116,7 @@ final class Rejoin {
                     .filter(event -> event.generation() == link.generation()
                             && event.kind().equals("truncation"))
                     .forEach(event -> found.suffixes.addAll(event.ranges()));
+            job.timeline.lap("report");
             FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.whole());
             return ReportSlices.store(job, report)
                     .thenCompose(slices -> job.commit(

@@ -19,9 +19,9 @@ final class Timeline {
     private final @Nullable UUID orderId;
     private final long startNanos;
     private final Map<String, Long> phaseMs = new LinkedHashMap<>();
+    private final Map<String, Long> running = new LinkedHashMap<>();
     private long lastEndNanos;
     private long betweenNanos;
-    private int running;
 
     Timeline(Loop loop, @Nullable Order order) {
         this.loop = loop;
@@ -54,12 +54,20 @@ final class Timeline {
     /** Phases may overlap. The work is begun here, since its first part may take time on this very thread. */
     <R> CompletableFuture<R> time(String phase, Supplier<CompletableFuture<R>> work) {
         long begun = loop.nanos();
-        betweenNanos += running++ == 0 ? begun - lastEndNanos : 0;
+        betweenNanos += running.isEmpty() ? begun - lastEndNanos : 0;
+        running.put(phase, begun);
         return work.get().thenApply(result -> {
-            running--;
-            ended(phase, begun);
+            if (running.remove(phase, begun)) {
+                ended(phase, begun);
+            }
             return result;
         });
+    }
+
+    /** For a change of state in the middle of a phase: the next job begins it again, and its times add up. */
+    void interrupt() {
+        running.forEach(this::ended);
+        running.clear();
     }
 
     /** Ends a phase that has run since the one before it. */

@@ -103,12 +103,7 @@ class ScenarioTest {
         long millis = world.clock.millis() - start;
         world.clock.runFor(2000);
 
-        Map<String, Long> phases = new HashMap<>(world.west.history.values().stream()
-                .filter(event -> event.report() != null)
-                .findFirst()
-                .orElseThrow()
-                .report()
-                .phaseMs());
+        Map<String, Long> phases = new HashMap<>(phases(world.west));
         if (kind == Kind.FAILOVER) {
             // They overlap the lease wait.
             phases.keySet().removeAll(List.of("cut", "settle"));
@@ -116,6 +111,35 @@ class ScenarioTest {
         assertThat(phases).containsKeys("check", "between", "open");
         // The clocks' rates differ by up to 1%, and the last broker's answer takes a moment.
         assertThat(phases.values().stream().mapToLong(ms -> ms).sum()).isCloseTo(millis, within(20 + millis / 100));
+    }
+
+    @Test
+    void aRejoinsReportAccountsForAStepThatTheArmingInterrupted() {
+        world.faults.kill(world.east);
+        timeUntilOpen(Kind.FAILOVER);
+        world.faults.revive(world.east);
+        runUntil(() -> world.east.link().phase() == Phase.DEPOSED);
+        world.clock.runFor(1000);
+        long start = world.clock.millis();
+        world.east.unnoticed = true;
+        order(world.east, Kind.REJOIN, 0);
+        runUntil(() -> world.east.link().phase() == Phase.REJOINING);
+        world.east.brokers.get(2).pausedUntil = start + 6000;
+        runUntil(() -> world.east.link().phase() == Phase.FOLLOWING);
+        long millis = world.clock.millis() - start;
+        world.clock.runFor(1000);
+
+        assertThat(millis).isGreaterThan(6000);
+        assertThat(phases(world.east).values().stream().mapToLong(ms -> ms).sum()).isCloseTo(millis, within(150L));
+    }
+
+    private static Map<String, Long> phases(SimCluster cluster) {
+        return cluster.history.values().stream()
+                .filter(event -> event.report() != null)
+                .findFirst()
+                .orElseThrow()
+                .report()
+                .phaseMs();
     }
 
     @Test
