@@ -91,11 +91,13 @@ final class Handover {
 
     /** A broker does this once it has seen the fence itself, so it need not wait for the others to confirm. */
     private CompletableFuture<Done> flushCommits() {
-        return Rounds.askAll(job.site, new Steps.FlushCommits(link.at()), Site.QUICK).thenApply(all -> Done.DONE);
+        return Rounds.askAll(job.site, new Steps.FlushCommits(link.at()), Site.QUICK)
+                .thenApply(all -> Done.DONE);
     }
 
     private CompletableFuture<Positions> finalPoint(CompletableFuture<Done> flushedEarly) {
-        return flushedEarly.exceptionallyCompose(failure -> flushCommits())
+        return flushedEarly
+                .exceptionallyCompose(failure -> flushCommits())
                 .thenCompose(flushed -> job.call(Address.DRIVER, new Steps.TakeFinalPoint(link.at()), Site.LONG));
     }
 

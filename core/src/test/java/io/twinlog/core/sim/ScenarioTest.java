@@ -130,7 +130,8 @@ class ScenarioTest {
         world.clock.runFor(1000);
 
         assertThat(millis).isGreaterThan(6000);
-        assertThat(phases(world.east).values().stream().mapToLong(ms -> ms).sum()).isCloseTo(millis, within(150L));
+        assertThat(phases(world.east).values().stream().mapToLong(ms -> ms).sum())
+                .isCloseTo(millis, within(150L));
     }
 
     private static Map<String, Long> phases(SimCluster cluster) {

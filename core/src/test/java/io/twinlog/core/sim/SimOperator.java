@@ -4,6 +4,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
@@ -58,7 +59,8 @@ final class SimOperator {
         } else if (mourned == cluster.peer()) {
             vouch(cluster);
         } else if ((peer == null || !peer.spec().id().equals(link.spec().id()))
-                && link.state().change() == null) {
+                // A creation or a deletion ends by itself. An alteration waits for a standby that is gone.
+                && (link.state().change() == null || link.state().change().kind() == Change.Kind.ALTER)) {
             send(cluster, new Operator.DeleteLink(LINK, false));
         } else if (link.spec().paused() && link.phase() != Phase.DEPOSED) {
             send(cluster, new Operator.AlterLink(LINK, null, null, null, null, null, null, null, null, false));
