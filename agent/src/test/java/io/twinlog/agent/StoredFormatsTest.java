@@ -1,15 +1,20 @@
 package io.twinlog.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.producers.Interruption;
+import io.twinlog.core.producers.Marking;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Packet;
 import io.twinlog.core.store.StateCodec;
@@ -17,44 +22,120 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.coordinator.transaction.generated.TransactionLogValue;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
- * What release 0.1.0 stored, taken from the disks of a pair that had failed over and rejoined. Every later release must
- * open it whole. Never change a sample: add a folder for a new version.
+ * What each release stored, taken from real disks: v1 by 0.1.0, and v1.2 by 0.2.0. Every later release must open it
+ * whole. Never change a sample: add a folder for a release that stores something new.
  */
 class StoredFormatsTest {
-    private static final Path SAMPLES = Path.of("src/test/resources/formats/v1");
+    private static final Path FORMATS = Path.of("src/test/resources/formats");
+    private static final Path SAMPLES = FORMATS.resolve("v1");
 
-    @ParameterizedTest
-    @CsvSource({
-        "'', io.twinlog.core.link.Link",
-        "cuts, io.twinlog.core.link.Cuts",
-        "report, io.twinlog.core.report.FlipReport",
-        "outbox, io.twinlog.core.flip.Logbook$Outbox"
-    })
-    void theMetadataLogOpens(String name, Class<?> type) throws IOException {
-        String stored = stored(name);
+    /** By the first word of an attachment's name. */
+    private static final Map<String, String> ATTACHMENTS = Map.of(
+            "",
+            "core.link.Link",
+            "cuts",
+            "core.link.Cuts",
+            "report",
+            "core.report.FlipReport",
+            "outbox",
+            "core.flip.Logbook$Outbox",
+            "point",
+            "core.point.StoredPoint$Piece",
+            "absent",
+            "agent.mirror.Absences$Note",
+            "refill",
+            "agent.mirror.Refills$Refill",
+            "access",
+            "agent.sync.LocalAccess$Ledger",
+            "spares",
+            "agent.follow.Spares",
+            "closed",
+            "core.link.ClosedListeners");
 
-        assertKeeps(Json.TEXT.readTree(Json.write(Json.read(stored, type))), Json.TEXT.readTree(stored));
+    /** By the start of a sample's name. */
+    private static final Map<String, String> RECORDS = Map.of(
+            "event", "core.report.Event",
+            "quarantine-index", "core.call.Quarantined$Saved",
+            "quarantine-piece", "core.call.Quarantined$Piece",
+            "reads", "core.call.Quarantined$Reads");
+
+    /** Every record that is stored as JSON or CBOR. */
+    static Stream<Class<?>> types() {
+        return Stream.of(
+                        ATTACHMENTS.values(),
+                        RECORDS.values(),
+                        List.of("core.groups.GroupMark", "core.flip.ReportSlices"))
+                .flatMap(Collection::stream)
+                .map(StoredFormatsTest::type);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "event.bin, io.twinlog.core.report.Event",
-        "quarantine-index.bin, io.twinlog.core.call.Quarantined$Saved",
-        "quarantine-piece.bin, io.twinlog.core.call.Quarantined$Piece"
-    })
-    void historyAndQuarantineOpen(String file, Class<?> type) throws IOException {
-        byte[] stored = Files.readAllBytes(SAMPLES.resolve(file));
+    private static Class<?> type(String name) {
+        return ReflectionSupport.tryToLoadClass("io.twinlog." + name).getOrThrow(IllegalStateException::new);
+    }
 
-        assertKeeps(
-                Packet.read(Packet.write(Packet.read(stored, type)), JsonNode.class),
-                Packet.read(stored, JsonNode.class));
+    private static List<Path> samples(String pattern) throws IOException {
+        try (Stream<Path> files = Files.walk(FORMATS)) {
+            return files.filter(file -> file.getFileName().toString().matches(pattern))
+                    .toList();
+        }
+    }
+
+    @Test
+    void everyKindOfAttachmentOpens() throws IOException {
+        Set<String> kinds = new HashSet<>();
+        for (Path sample : samples("metadata.*json")) {
+            Map<String, String> settings = Json.TEXT.readValue(sample.toFile(), new TypeReference<>() {});
+            for (String key : settings.keySet()) {
+                String[] parts = key.split("[/#]", 4);
+                String kind = parts[2].split("\\.", 2)[0];
+                String stored =
+                        StateCodec.attachment(settings, parts[1], parts[2]).orElseThrow();
+                JsonNode opened = Json.TEXT.readTree(Json.write(Json.read(stored, type(ATTACHMENTS.get(kind)))));
+                assertKeeps(opened, Json.TEXT.readTree(stored));
+                kinds.add(kind);
+            }
+        }
+        assertThat(kinds).isEqualTo(ATTACHMENTS.keySet());
+    }
+
+    @Test
+    void everyKindOfRecordInHistoryAndQuarantineOpens() throws IOException {
+        for (Map.Entry<String, String> kind : RECORDS.entrySet()) {
+            List<Path> samples = samples(kind.getKey() + ".*bin");
+            assertThat(samples).as(kind.getKey()).isNotEmpty();
+            for (Path sample : samples) {
+                byte[] stored = Files.readAllBytes(sample);
+                assertKeeps(
+                        Packet.read(Packet.write(Packet.read(stored, type(kind.getValue()))), JsonNode.class),
+                        Packet.read(stored, JsonNode.class));
+            }
+        }
+    }
+
+    @Test
+    void theMarkOfATransactionalIdOpens() throws IOException {
+        ByteBuffer stored = ByteBuffer.wrap(Files.readAllBytes(SAMPLES.resolve("transaction-state.bin")));
+        short version = stored.getShort();
+        long startTime = new TransactionLogValue(new ByteBufferAccessor(stored), version).transactionStartTimestampMs();
+
+        assertThat(Marking.decode(startTime))
+                .isEqualTo(new Marking(
+                        Marking.tag(UUID.fromString("b5ee63a5-ee16-4b98-8ee9-e443e0e2c9dc")),
+                        new Interruption((short) 1, false, false)));
     }
 
     /** Marks are stored in no set order. */
@@ -88,9 +169,21 @@ class StoredFormatsTest {
     }
 
     @Test
-    void aGroupMarkOpens() throws IOException {
-        assertThat(Json.read(Files.readString(SAMPLES.resolve("group-mark.json")), GroupMark.class))
-                .isEqualTo(new GroupMark(true, 2, new GroupMark.Failover(2, 1799111691913L)));
+    void aGroupMarkOpensUnlessItsVersionIsLater() throws IOException {
+        GroupMark mark = new GroupMark(true, 2, new GroupMark.Failover(2, 1799111691913L));
+        String written = mark.toCommit(0).metadata();
+
+        assertThat(markIn(Files.readString(SAMPLES.resolve("group-mark.json")))).isEqualTo(mark);
+        assertThat(markIn(written)).isEqualTo(mark);
+        assertThat(markIn(Files.readString(FORMATS.resolve("v1.2/group-mark.json")))
+                        .generation())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> markIn(written.replace("\"version\":1", "\"version\":2")))
+                .hasMessageContaining("later format version");
+    }
+
+    private static GroupMark markIn(String metadata) {
+        return GroupMark.of(new Commit(new Position(2, -1), metadata, 0, -1, Commit.NO_TOPIC_ID));
     }
 
     /** A later release may add fields, but must keep every stored one. */
@@ -98,6 +191,9 @@ class StoredFormatsTest {
         assertThat(opened.getNodeType()).isEqualTo(stored.getNodeType());
         if (stored.isObject()) {
             stored.properties().forEach(field -> assertKeeps(opened.path(field.getKey()), field.getValue()));
+        } else if (stored.path(0).has("rows")) {
+            // Partitions are stored in no set order.
+            assertThat(numbers(opened)).containsExactlyInAnyOrderElementsOf(numbers(stored));
         } else if (stored.isArray()) {
             assertThat(opened).hasSameSizeAs(stored);
             for (int i = 0; i < stored.size(); i++) {
@@ -106,5 +202,11 @@ class StoredFormatsTest {
         } else {
             assertThat(opened).isEqualTo(stored);
         }
+    }
+
+    private static List<String> numbers(JsonNode topics) {
+        return topics.valueStream()
+                .flatMap(topic -> topic.path("rows").valueStream().map(number -> topic.path("topic") + " " + number))
+                .toList();
     }
 }

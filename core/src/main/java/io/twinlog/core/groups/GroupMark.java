@@ -1,11 +1,13 @@
 package io.twinlog.core.groups;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.store.Malformed;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,11 @@ public record GroupMark(
     public static final Slot SLOT = new Slot("mark", 0);
 
     private static final String GROUP_PREFIX = Internal.PREFIX + ".link.";
+
+    private static final int VERSION = 1;
+
+    /** @param version 0 in a mark of release 0.1.0 */
+    record Versioned(int version) {}
 
     /** @param generation the one that it began */
     public record Failover(int generation, long wallMillis) {}
@@ -41,11 +48,15 @@ public record GroupMark(
     }
 
     public static @Nullable GroupMark of(@Nullable Commit commit) {
+        if (commit != null && Json.read(commit.metadata(), Versioned.class).version() > VERSION) {
+            throw new Malformed(GroupMark.class, "it has a later format version");
+        }
         return commit == null ? null : Json.read(commit.metadata(), GroupMark.class);
     }
 
     public Commit toCommit(long wallMillis) {
-        return new Commit(new Position(generation, -1), Json.write(this), wallMillis, -1, Commit.NO_TOPIC_ID);
+        String json = Json.write(Json.TEXT.<ObjectNode>valueToTree(this).put("version", VERSION));
+        return new Commit(new Position(generation, -1), json, wallMillis, -1, Commit.NO_TOPIC_ID);
     }
 
     public boolean writes(int linkGeneration) {

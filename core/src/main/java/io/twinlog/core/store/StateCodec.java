@@ -52,7 +52,13 @@ public final class StateCodec {
     }
 
     public static Optional<Link> link(Map<String, String> settings, String name) {
-        return attachment(settings, name, "").map(json -> Json.read(json, Link.class));
+        return attachment(settings, name, "").map(json -> {
+            Link link = Json.read(json, Link.class);
+            if (link.spec() == null || link.state() == null || !name.equals(link.name())) {
+                throw new Malformed(Link.class, "the entry of link " + name + " lacks its name, settings or state");
+            }
+            return link;
+        });
     }
 
     public static Optional<String> attachment(Map<String, String> settings, String link, String name) {
