@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import kafka.cluster.Partition;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -80,7 +81,11 @@ final class LogCalls {
     private LogBytes read(ReadLog call) throws Exception {
         TopicIdPartition partition = own(call.topic(), call.partition());
         ReplicaManager replicas = broker.server().replicaManager();
-        long logStart = replicas.getPartitionOrException(partition).logStartOffset();
+        Partition local = replicas.getPartitionOrException(partition);
+        if (broker.view().linkOfShadow(call.topic()) == null && hidesCommitted(local)) {
+            throw new NoAnswer(partition.topicPartition() + " has a new leader");
+        }
+        long logStart = local.logStartOffset();
         var wanted = new FetchRequest.PartitionData(
                 partition.topicId(),
                 Math.max(call.offset(), logStart),
@@ -112,6 +117,14 @@ final class LogCalls {
             throw new NoAnswer(partition.topicPartition() + ": " + data.error);
         }
         return new LogBytes(lost ? new byte[0] : Batches.whole(data.records), logStart, data.highWatermark, lost);
+    }
+
+    /** A new leader's high watermark starts below the old one's. With too few replicas it stays there, and must do. */
+    private static boolean hidesCommitted(Partition partition) {
+        var epochStart = partition.leaderEpochStartOffsetOpt();
+        return epochStart.isDefined()
+                && partition.localLogOrException().highWatermark() < (Long) epochStart.get()
+                && !partition.isUnderMinIsr();
     }
 
     private CompletableFuture<Appended> append(AppendLog call) {

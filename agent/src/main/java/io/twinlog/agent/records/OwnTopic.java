@@ -8,6 +8,7 @@ import io.twinlog.core.link.Internal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.common.config.TopicConfig;
 
@@ -83,7 +84,7 @@ final class OwnTopic {
                 if (System.nanoTime() - deadline > 0) {
                     throw e;
                 }
-                java.util.concurrent.locks.LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
             }
         }
     }

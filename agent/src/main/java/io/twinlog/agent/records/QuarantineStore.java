@@ -15,46 +15,48 @@ import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Packet;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Keeps dropped batches as pieces in a replicated topic. A range exists once its index entry does, which is written last. */
 final class QuarantineStore implements Quarantine {
     private static final String INDEX = "quarantine/";
     private static final String READS = "reads/";
-    private static final int PIECE_BYTES = 1 << 20;
+
     private static final int TOMBSTONES_PER_BATCH = 1000;
 
     private final Broker broker;
     private final OwnTopic pieces;
     private final Journal index;
+    private final JournalSection<Saved> ranges;
+
+    /** The saves that have failed or are under way, by their range's ID. */
+    private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
 
     QuarantineStore(Broker broker, OwnTopic pieces, Journal index) {
         this.broker = broker;
         this.pieces = pieces;
         this.index = index;
+        ranges = index.section(INDEX, Saved.class);
         CallServer calls = broker.calls();
         calls.serve(
                 Quarantined.ListQuarantine.class,
@@ -81,47 +83,28 @@ final class QuarantineStore implements Quarantine {
             return range;
         }
         UUID topicId = LinkView.id(log.topicId().orElseThrow());
-        // Two attempts at one range may differ in how it is split, so each keeps its pieces under keys of its own.
-        String attempt = UUID.randomUUID().toString();
-        int storePartition = Math.floorMod(source.hashCode(), pieces.partitions());
         String id = id(topicId, range, log);
-        List<Long> offsets = new ArrayList<>();
-        long records = 0;
-        long bytes = 0;
-        for (long next = Math.max(start, log.logStartOffset()); next < end; ) {
-            byte[] read = read(log, next);
-            int size = 0;
-            next = end;
-            for (RecordBatch batch :
-                    MemoryRecords.readableRecords(ByteBuffer.wrap(read)).batches()) {
-                if (batch.baseOffset() < end) {
-                    size += batch.sizeInBytes();
-                    records += batch.isControlBatch() ? 0 : batch.countOrNull();
-                    next = batch.nextOffset();
-                }
-            }
-            if (size > 0) {
-                Piece piece = new Piece(id, source.topic(), Arrays.copyOf(read, size));
-                offsets.add(pieces.append(
-                        storePartition,
-                        List.of(new LogCalls.Entry(attempt + "/" + offsets.size(), Packet.write(piece)))));
-                bytes += size;
-            }
-        }
-        index.put(
-                INDEX + id,
-                new Saved(
-                        id,
-                        link.name(),
-                        link.generation(),
-                        System.currentTimeMillis(),
-                        topicId,
-                        range,
-                        records,
-                        bytes,
-                        storePartition,
-                        offsets,
-                        null));
+        // Saving it anew would forget what has been replayed, and leave pieces that no purge finds.
+        Saved saved = ranges.get(id).orElseGet(() -> {
+            Attempt attempt = attempts.computeIfAbsent(
+                    id,
+                    absent -> new Attempt(id, pieces, Math.floorMod(source.hashCode(), pieces.partitions()), start));
+            attempt.copy(log, end);
+            return new Saved(
+                    id,
+                    link.name(),
+                    link.generation(),
+                    System.currentTimeMillis(),
+                    topicId,
+                    range,
+                    attempt.records,
+                    attempt.bytes,
+                    attempt.storePartition,
+                    attempt.offsets,
+                    null);
+        });
+        index.put(INDEX + id, saved.droppedIn(link));
+        attempts.remove(id);
         return range;
     }
 
@@ -132,14 +115,6 @@ final class QuarantineStore implements Quarantine {
         hash.update((topicId + "/" + range.suffixEnd() + "/" + epoch).getBytes(StandardCharsets.UTF_8));
         return String.format(
                 Locale.ROOT, "%s-%d@%d.%08x", range.topic(), range.partition(), range.suffixStart(), hash.getValue());
-    }
-
-    private static byte[] read(UnifiedLog log, long offset) {
-        try {
-            return Batches.whole(log.read(offset, PIECE_BYTES, FetchIsolation.LOG_END, true).records);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     @Override
@@ -155,7 +130,7 @@ final class QuarantineStore implements Quarantine {
     }
 
     private List<Saved> all(Predicate<Saved> wanted) {
-        return index.values(INDEX, Saved.class).stream().filter(wanted).toList();
+        return ranges.values().stream().filter(wanted).toList();
     }
 
     private Piece read(Quarantined.ReadQuarantine call, Caller caller) {
@@ -198,7 +173,7 @@ final class QuarantineStore implements Quarantine {
             for (int from = 0; attempt.isPresent() && from < saved.pieces().size(); from += TOMBSTONES_PER_BATCH) {
                 pieces.append(
                         saved.storePartition(),
-                        java.util.stream.IntStream.range(
+                        IntStream.range(
                                         from,
                                         Math.min(
                                                 from + TOMBSTONES_PER_BATCH,

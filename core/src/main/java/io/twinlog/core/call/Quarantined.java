@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,22 @@ public interface Quarantined {
             int storePartition,
             List<Long> pieces,
             @Nullable Replay replay) {
+        /** The same records may be dropped again later, from an old disk. */
+        public Saved droppedIn(Link now) {
+            return new Saved(
+                    id,
+                    now.name(),
+                    now.generation(),
+                    timeMs,
+                    topicId,
+                    range,
+                    records,
+                    bytes,
+                    storePartition,
+                    pieces,
+                    replay);
+        }
+
         public Saved with(Replay progress) {
             return new Saved(
                     id, link, generation, timeMs, topicId, range, records, bytes, storePartition, pieces, progress);

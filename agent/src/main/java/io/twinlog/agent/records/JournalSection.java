@@ -1,0 +1,84 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.store.Packet;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** The entries of a {@link Journal} whose keys start with a prefix. Each question blocks, and reads only what is new. */
+final class JournalSection<T> {
+    /** After a longer rest it starts over, so that no tombstone can be compacted away unseen. */
+    private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final Broker broker;
+    private final OwnTopic topic;
+    private final String prefix;
+    private final Class<T> type;
+    private final Map<String, T> values = new LinkedHashMap<>();
+    private @Nullable LogTail tail;
+    private long lastReadBeganNanos;
+
+    JournalSection(Broker broker, OwnTopic topic, String prefix, Class<T> type) {
+        this.broker = broker;
+        this.topic = topic;
+        this.prefix = prefix;
+        this.type = type;
+    }
+
+    List<T> values() {
+        long asked = System.nanoTime();
+        synchronized (this) {
+            catchUp(asked);
+            return List.copyOf(values.values());
+        }
+    }
+
+    /** @param name the key without the prefix */
+    Optional<T> get(String name) {
+        long asked = System.nanoTime();
+        synchronized (this) {
+            catchUp(asked);
+            return Optional.ofNullable(values.get(prefix + name));
+        }
+    }
+
+    /** Threads that wait together share one read. */
+    private void catchUp(long askedNanos) {
+        if (tail != null && lastReadBeganNanos - askedNanos > 0) {
+            return;
+        }
+        long began = System.nanoTime();
+        if (tail == null || began - lastReadBeganNanos > REST_NANOS || !topic.exists()) {
+            values.clear();
+            tail = new LogTail(broker, topic.name(), 0);
+        }
+        LogTail reading = tail;
+        // A read that fails leaves no trace.
+        tail = null;
+        for (boolean more = topic.exists(); more; ) {
+            LogTail.Chunk chunk = OwnTopic.retrying(() -> reading.next(Duration.ZERO));
+            if (chunk.restarted()) {
+                values.clear();
+            }
+            chunk.batches().forEach(batch -> batch.forEach(this::apply));
+            more = !chunk.atEnd();
+        }
+        tail = reading;
+        lastReadBeganNanos = began;
+    }
+
+    private void apply(Record record) {
+        String key = Utils.utf8(record.key());
+        if (key.startsWith(prefix)) {
+            values.compute(
+                    key, (same, old) -> record.hasValue() ? Packet.read(Utils.toArray(record.value()), type) : null);
+        }
+    }
+}
