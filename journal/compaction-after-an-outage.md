@@ -29,6 +29,7 @@ The leader cannot keep one follower out of the ISR without a hook in every fetch
 for suffixes, and empties itself in `makeFollower`, before its fetcher starts. That runs only for a new leader epoch, and a
 follower that was merely paused would not see one. So the leader stores the note, raises its epoch, and only then fetches.
 The note needs no "applied" flag: a replica outside the ISR may empty itself twice at no risk, and one inside has done it.
+The exception is an eligible leader replica, which Kafka may elect cleanly. It empties itself only while the copy is not yet whole.
 
 ## Half a copy
 

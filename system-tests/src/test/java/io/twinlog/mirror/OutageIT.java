@@ -195,7 +195,8 @@ class OutageIT {
     @Order(5)
     void valuesThatWereCompactedAwayForTheSuffixComeBackAndItsCommitIsReported() {
         eventually().untilAsserted(() -> assertThat(values(east, spoilt)).containsExactly("a=1", "b=1"));
-        assertThat(east.reported("recopy", spoilt)).containsExactly("0-3");
+        // The change of leader may have begun the copy once more.
+        assertThat(east.reported("recopy", spoilt)).startsWith("0-3");
         assertThat(rejoin.path("aborted_transactions").findValuesAsText("topic"))
                 .containsExactly("spoilt");
         assertThat(rejoin.path("aborted_transactions").findValuesAsText("first_offset"))
@@ -261,7 +262,8 @@ class OutageIT {
         Set<Long> both = new HashSet<>();
         while (both.isEmpty()) {
             east.write(shared, List.of("east=1"));
-            var producer = west.producer(Map.of("connections.max.idle.ms", 500));
+            // An idle producer looks for idle connections only once in each request timeout.
+            var producer = west.producer(Map.of("connections.max.idle.ms", 500, "request.timeout.ms", 2000));
             PRODUCERS.add(producer);
             Site.send(producer, own, "own=1");
             producerIds(west, own).forEach(id -> onWest.putIfAbsent(id, producer));

@@ -12,11 +12,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionReplica;
@@ -170,6 +176,49 @@ class StorageFaults {
         assertThat(west.twinlog("failover").path("pending"))
                 .extracting(JsonNode::asText)
                 .containsExactly("alone-0");
+    }
+
+    @Test
+    void thousandsOfOnePartitionTopicsFailOverAndRejoinEachWithASuffix() {
+        List<NewTopic> topics = IntStream.range(0, 3000)
+                .mapToObj(index -> new NewTopic("small-" + index, 1, (short) 2).configs(LENIENT))
+                .toList();
+        for (int from = 0; from < topics.size(); from += 500) {
+            List<NewTopic> some = topics.subList(from, from + 500);
+            east.admin(admin -> admin.createTopics(some).all());
+        }
+        try (var producer = east.producer(Map.of())) {
+            Consumer<String> writeToAll = value -> topics.stream()
+                    .map(topic -> producer.send(new ProducerRecord<>(topic.name(), "k", value)))
+                    .toList()
+                    .forEach(sent -> assertThat(sent).succeedsWithin(Duration.ofMinutes(2)));
+            writeToAll.accept("kept");
+            eventually()
+                    .until(() -> west.twinlog("failover", "--dry-run")
+                            .findValuesAsText("cut_offset")
+                            .equals(Collections.nCopies(topics.size(), "1")));
+            sandbox.cut(Sandbox.EAST, Sandbox.WEST);
+            writeToAll.accept("suffix");
+        }
+
+        JsonNode failover = west.twinlog("failover");
+        sandbox.heal(Sandbox.EAST);
+        JsonNode rejoin = east.twinlog("rejoin");
+
+        System.out.println("Failover " + failover.path("phase_ms") + ", rejoin " + rejoin.path("phase_ms"));
+        assertThat(failover.findValuesAsText("cut_offset"))
+                .hasSameSizeAs(topics)
+                .containsOnly("1");
+        assertThat(rejoin.path("partitions").findValuesAsText("suffix_end"))
+                .hasSameSizeAs(topics)
+                .containsOnly("2");
+        assertThat(sandbox.run(Sandbox.EAST, "quarantine", "export")
+                        .orThrow()
+                        .stdout()
+                        .lines()
+                        .count())
+                .isEqualTo(topics.size());
+        west.twinlog("verify");
     }
 
     /** The property names an empty folder on a file system that this test may fill. */

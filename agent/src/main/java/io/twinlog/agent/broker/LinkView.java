@@ -1,9 +1,11 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.agent.controller.AgentFeature;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Links;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
@@ -191,6 +193,17 @@ public final class LinkView {
                                                 ? last
                                                 : new Decoded(pieces, Json.read(String.join("", pieces), type)))))
                 .map(decoded -> type.cast(decoded.value()));
+    }
+
+    /** The cuts with which this cluster began the generation that it writes; empty if it was not promoted to write it. */
+    public Optional<Cuts> cuts(Link link) {
+        return attachment(link.name(), Cuts.KEY, Cuts.class)
+                .filter(cuts -> link.phase().writerSide() && cuts.generation() == link.generation());
+    }
+
+    /** Whether a partition stays closed until it has been cut. */
+    public boolean awaitsCut(Link link, PartitionId partition) {
+        return cuts(link).filter(cuts -> cuts.pending().contains(partition)).isPresent();
     }
 
     public Set<String> attachmentNames(String link) {

@@ -3,7 +3,6 @@ package io.twinlog.agent.fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -50,9 +49,6 @@ public final class UncutPartitions implements Component {
         return link != null
                 && image != null
                 && link.state().inOffice()
-                && view.attachment(link.name(), Cuts.KEY, Cuts.class)
-                        .filter(cuts -> cuts.generation() == link.generation()
-                                && cuts.pending().contains(new PartitionId(LinkView.id(image.id()), index)))
-                        .isPresent();
+                && view.awaitsCut(link, new PartitionId(LinkView.id(image.id()), index));
     }
 }

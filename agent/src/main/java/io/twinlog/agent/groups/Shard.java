@@ -55,9 +55,7 @@ final class Shard {
 
     /** The cuts that began this generation; null if this cluster was not promoted to write it. */
     static @Nullable Cuts cuts(LinkView view, Link link) {
-        return view.attachment(link.name(), Cuts.KEY, Cuts.class)
-                .filter(cuts -> link.phase().writerSide() && cuts.generation() == link.generation())
-                .orElse(null);
+        return view.cuts(link).orElse(null);
     }
 
     @Nullable

@@ -10,7 +10,6 @@ import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -136,11 +135,11 @@ final class Absences {
         return known.byPartition().getOrDefault(Logs.id(log), List.of());
     }
 
-    /** Runs in each new epoch of a follower, before it fetches. One that is in sync has applied its notes. */
+    /** Runs in each new epoch of a follower, before it fetches. */
     void beforeFollowing(Partition partition, PartitionRegistration state) {
         var log = partition.log();
         if (log.isDefined()
-                && !Replicas.contains(state.isr, broker.brokerId())
+                && !hasCaughtUp(log.get(), state)
                 && !log.get().isEmpty()
                 && of(log.get()).stream().anyMatch(Note::emptied)) {
             LOG.info(
@@ -148,6 +147,19 @@ final class Absences {
                     partition.topicPartition());
             partition.truncateFullyAndStartAt(log.get().logStartOffset(), false, Optional.empty());
         }
+    }
+
+    /**
+     * One that is in sync has applied its notes. So has one that Kafka may still elect cleanly, unless it became that before
+     * the copy was whole: it stays eligible only while the high watermark stands still.
+     */
+    private boolean hasCaughtUp(UnifiedLog log, PartitionRegistration state) {
+        Link link = Logs.linkOf(broker.view(), log.topicPartition().topic());
+        return Replicas.contains(state.isr, broker.brokerId())
+                || (Replicas.contains(state.elr, broker.brokerId())
+                        && (link == null
+                                || Refills.stored(broker.view(), link, Logs.id(log))
+                                        .isEmpty()));
     }
 
     /** What a new leader may keep under its notes. An emptying does not count: its log is old, but whole. */
@@ -175,14 +187,8 @@ final class Absences {
         LinkView view = broker.view();
         for (String owner : owners(view)) {
             Map<String, String> removals = new HashMap<>();
-            notesFor(view, owner, broker.brokerId()).forEach((name, note) -> {
-                if (note.logs().stream().allMatch(past -> isSettled(view, past.partition()))) {
-                    removals.put(name, "");
-                }
-            });
-            for (String name : broker.isDriver() ? view.attachmentNames(owner) : Set.<String>of()) {
-                if (name.startsWith(StateCodec.NOTES)
-                        && view.image().cluster().broker(Integer.parseInt(name.split("\\.", 3)[1])) == null) {
+            for (String name : view.attachmentNames(owner)) {
+                if (name.startsWith(StateCodec.NOTES) && isDone(view, owner, name)) {
                     removals.put(name, "");
                 }
             }
@@ -196,18 +202,26 @@ final class Absences {
         }
     }
 
-    private boolean isSettled(LinkView view, PartitionId id) {
-        int self = broker.brokerId();
+    private boolean isDone(LinkView view, String owner, String name) {
+        int replica = Integer.parseInt(name.split("\\.", 3)[1]);
+        boolean judges = replica == broker.brokerId()
+                || (broker.isDriver() && view.image().cluster().broker(replica) == null);
+        return judges
+                && view.attachment(owner, name, Note.class).orElseThrow().logs().stream()
+                        .allMatch(past -> isSettled(view, replica, past.partition()));
+    }
+
+    /** A broker that was unregistered can come back with its disk, for as long as it is assigned the partition. */
+    private boolean isSettled(LinkView view, int replica, PartitionId id) {
         TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
         PartitionRegistration partition =
                 topic == null ? null : topic.partitions().get(id.index());
-        if (topic == null
-                || partition == null
-                || Arrays.stream(partition.replicas).noneMatch(replica -> replica == self)) {
+        if (topic == null || partition == null || !Replicas.contains(partition.replicas, replica)) {
             return true;
         }
         // An unclean election puts it in the ISR a moment before it applies the note.
-        return Arrays.stream(partition.isr).anyMatch(replica -> replica == self)
+        return replica == broker.brokerId()
+                && Replicas.contains(partition.isr, replica)
                 && Logs.partition(broker, new TopicPartition(topic.name(), id.index()))
                         .filter(local -> local.getLeaderEpoch() >= partition.leaderEpoch)
                         .isPresent();

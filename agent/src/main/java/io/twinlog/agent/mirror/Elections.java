@@ -89,7 +89,8 @@ final class Elections {
 
     /** 0 without a cut. The epochs alone would not do: retention moves their start past transactions that are live. */
     private long oldGenerationEnd(Link link, UnifiedLog log) {
-        return Logs.cuts(broker.view(), link)
+        return broker.view()
+                .cuts(link)
                 .map(cuts -> cuts.positions().get(Logs.id(log)))
                 .map(cut -> Math.min(cut.offset(), Logs.lineage(log).startOfBand(link.generation())))
                 .orElse(0L);

@@ -2,7 +2,6 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -51,12 +50,6 @@ final class Logs {
             }
         }
         return null;
-    }
-
-    /** The cuts with which this cluster began the generation that it writes. */
-    static Optional<Cuts> cuts(LinkView view, Link link) {
-        return view.attachment(link.name(), Cuts.KEY, Cuts.class)
-                .filter(cuts -> link.phase().writerSide() && cuts.generation() == link.generation());
     }
 
     static PartitionId id(UnifiedLog log) {

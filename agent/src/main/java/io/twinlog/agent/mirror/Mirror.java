@@ -91,6 +91,7 @@ public final class Mirror implements Component, Openings {
                         ProducerSnapshots.EVERY,
                         () -> snapshots.renew(Logs.standbyReplicas(broker)));
         broker.threads().repeat("absences", Duration.ofSeconds(5), absences::tidy);
+        broker.threads().repeat("watermarks", Watermarks.EVERY, () -> Watermarks.raise(broker));
         broker.threads()
                 .repeat(
                         "refills",
@@ -146,7 +147,7 @@ public final class Mirror implements Component, Openings {
         Pending known = pending;
         if (known == null || known.view() != view) {
             Set<PartitionId> partitions = new HashSet<>();
-            view.links().forEach(link -> Logs.cuts(view, link).ifPresent(cuts -> partitions.addAll(cuts.pending())));
+            view.links().forEach(link -> view.cuts(link).ifPresent(cuts -> partitions.addAll(cuts.pending())));
             known = new Pending(view, partitions);
             pending = known;
         }

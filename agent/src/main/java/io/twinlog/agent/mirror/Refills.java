@@ -50,8 +50,12 @@ final class Refills {
         return PREFIX + id.topic() + "." + id.index();
     }
 
+    static Optional<Refill> stored(LinkView view, Link link, PartitionId id) {
+        return view.attachment(link.name(), key(id), Refill.class);
+    }
+
     private Optional<Refill> stored(Link link, Leader leader) {
-        return broker.view().attachment(link.name(), key(leader.id()), Refill.class);
+        return stored(broker.view(), link, leader.id());
     }
 
     boolean isUnderWay(Link link, Leader leader) {
@@ -137,10 +141,6 @@ final class Refills {
     private static boolean isCopy(LinkView view, Link link, String[] key) {
         PartitionId id = new PartitionId(UUID.fromString(key[1]), Integer.parseInt(key[2]));
         TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
-        return topic != null
-                && (Logs.isCopy(view, topic.name())
-                        || Logs.cuts(view, link)
-                                .filter(cuts -> cuts.pending().contains(id))
-                                .isPresent());
+        return topic != null && (Logs.isCopy(view, topic.name()) || view.awaitsCut(link, id));
     }
 }

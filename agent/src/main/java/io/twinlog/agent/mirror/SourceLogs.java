@@ -69,15 +69,14 @@ final class SourceLogs {
             peerListeners.add(context.listenerName.value());
         }
         Map<TopicPartition, Long> cleanedBelow = Internals.cleanedBelow(broker);
-        Optional<Cuts> cuts = Logs.cuts(view, link);
+        Optional<Cuts> cuts = view.cuts(link);
         List<@Nullable SourceLog> logs = new ArrayList<>();
         for (Wanted wanted : call.partitions()) {
             int index = logs.size();
             logs.add(null);
             TopicImage topic =
                     view.image().topics().getTopic(LinkView.kafkaId(wanted.id().topic()));
-            if (topic == null
-                    || cuts.filter(made -> made.pending().contains(wanted.id())).isPresent()) {
+            if (topic == null || view.awaitsCut(link, wanted.id())) {
                 continue;
             }
             long cut = cuts.map(made -> made.positions().get(wanted.id()))

@@ -80,18 +80,14 @@ public final class Handover implements Component {
 
     /** Whether this cluster writes a link because of a flip. */
     static boolean wasPromoted(LinkView view, Link link) {
-        return link.phase().writerSide() && cuts(view, link).isPresent();
-    }
-
-    private static Optional<Cuts> cuts(LinkView view, Link link) {
-        return view.attachment(link.name(), Cuts.KEY, Cuts.class);
+        return view.cuts(link).isPresent();
     }
 
     /** Makes up, in the background, for a coordinator that may have been offline at the promotion. */
     boolean isSettled(Link link, String transactionalId) {
         int partition = Shard.coordinator(broker).partitionFor(transactionalId);
         try {
-            Optional<Cuts> cuts = cuts(broker.view(), link);
+            Optional<Cuts> cuts = broker.view().cuts(link);
             boolean lossy = cuts.map(Cuts::lossy).orElse(true);
             Set<Long> aborted = cuts.map(Cuts::abortedProducers).orElse(Set.of());
             CompletableFuture<Void> done = settled(link, Shard.loaded(broker, partition), lossy, aborted);
