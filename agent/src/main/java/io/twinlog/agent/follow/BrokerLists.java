@@ -48,6 +48,16 @@ final class BrokerLists {
                                 .setLeaderId(MetadataResponse.NO_LEADER_ID)));
     }
 
+    /**
+     * Until its lease ends, the old writer may give a consumer an offset beyond the cut, and librdkafka checks an offset
+     * only when the leader's epoch changes afterwards. So one change is saved for then. Producers send no epoch.
+     */
+    static void capEpochs(int highest, MetadataResponse response) {
+        response.data().topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .forEach(partition -> partition.setLeaderEpoch(Math.min(highest, partition.leaderEpoch())));
+    }
+
     /** An admin client names no topic when it asks for the brokers, all of which it may then call. */
     static boolean usesTopics(MetadataResponse response) {
         return !response.data().topics().isEmpty();

@@ -9,8 +9,12 @@ import io.twinlog.agent.follow.WaitingRoom.Wait;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Route;
+import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
@@ -218,9 +222,17 @@ public final class Following implements Component {
         if (link.phase().mirrors() || watch.route(link) == Route.AWAY) {
             BrokerLists.keepOnly(broker.brokerId(), metadata);
             BrokerLists.addSpares(request, metadata, watch.peer().brokers(listener));
+        } else if (isFailingOver(link)) {
+            // No spares: each socket that a client still has to the lost region would cost it a request timeout.
+            BrokerLists.capEpochs(EpochBands.firstEpoch(link.state().localBand()) - 1, metadata);
         } else {
             BrokerLists.addSpares(request, metadata, watch.spares(link, listener, BrokerLists.usesTopics(metadata)));
         }
         return response;
+    }
+
+    private static boolean isFailingOver(Link link) {
+        Order order = link.state().order();
+        return link.phase() == Phase.PROMOTING && (order == null || order.kind() != FlipReport.Kind.SWITCHOVER);
     }
 }

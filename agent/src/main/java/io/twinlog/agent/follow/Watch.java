@@ -5,10 +5,8 @@ import io.twinlog.agent.broker.Leases;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Route;
-import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -95,10 +93,6 @@ final class Watch {
     List<Node> spares(Link link, String listener, boolean usesTopics) {
         Heard last = heard;
         List<Node> all = last.layout().brokers(listener);
-        Order order = link.state().order();
-        if (link.phase() == Phase.PROMOTING && order != null && order.kind() == FlipReport.Kind.FAILOVER) {
-            return List.of();
-        }
         boolean heardAsWriter = last.standbyOf() == link.generation();
         if (last.isFresh() || (heardAsWriter && System.nanoTime() - last.nanos() < LISTED_NANOS)) {
             return all;

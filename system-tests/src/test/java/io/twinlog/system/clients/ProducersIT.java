@@ -7,6 +7,9 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Internal;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -254,9 +258,13 @@ class ProducersIT {
                 () -> "the restarted broker does not list the standby");
 
         sandbox.isolate(WEST);
-        sandbox.twinlog(EAST, "failover");
+        CompletableFuture<?> failover = CompletableFuture.runAsync(() -> sandbox.twinlog(EAST, "failover"));
 
+        // A consumer that learned the new epoch sooner could still take an offset from west, and never check it.
+        Await.until(
+                LIMIT, () -> failover.isCompletedExceptionally() || isToldBand(EAST, 3), () -> "east has not opened");
         assertThat(west.produce(PROBES, PROBER, 0, 1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        Futures.await(failover);
         assertThat(values(WEST, PROBES)).containsExactly("first");
         assertThat(Wire.metadata(sandbox.east().clients().split(",")[0], PROBES).brokersById())
                 .containsOnlyKeys(101, 102, 103);
@@ -370,6 +378,18 @@ class ProducersIT {
                 .initTransactions();
 
         assertThat(east.describe("born-late").producerId()).isNotEqualTo(carried);
+    }
+
+    private boolean isToldBand(String cluster, int band) {
+        try {
+            var topic = Wire.metadata(sandbox.cluster(cluster).clients().split(",")[0], PROBES)
+                    .data()
+                    .topics()
+                    .find(PROBES);
+            return EpochBands.bandOf(topic.partitions().get(0).leaderEpoch()) == band;
+        } catch (NoAnswer hungUp) {
+            return false;
+        }
     }
 
     private void assertAbortsAndGoesOn(KafkaProducer<String, String> producer, String next) {

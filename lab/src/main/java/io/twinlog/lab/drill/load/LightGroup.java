@@ -35,7 +35,6 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
  * resumes from the committed offset and, like librdkafka, trusts that offset without validating it.
  */
 final class LightGroup {
-    private static final int GENERATION_SHIFT = 20;
     private static final long COMMIT_US = Clock.SECOND_US;
 
     /** The group's place in one partition. */
@@ -51,12 +50,6 @@ final class LightGroup {
         int lastRecordEpoch;
         boolean uncommitted;
         long retryUs;
-
-        /**
-         * A flip's new leaders are named while the old writer may still answer for the group. An offset that may be the old
-         * writer's is asked for again once the new leader serves.
-         */
-        boolean doubtful;
 
         Cursor(Client group, int number, TopicPartition partition) {
             this.group = group;
@@ -74,7 +67,6 @@ final class LightGroup {
     private final Client client;
     private final String name;
     private Optional<Node> coordinator = Optional.empty();
-    private String lastAnswerFrom = "";
     private boolean waiting;
     private long retryUs;
     private long commitUs;
@@ -166,23 +158,11 @@ final class LightGroup {
                                         new TopicPartition(topic.name(), p.partitionIndex()), p.committedOffset())));
                 epochs.forEach((cursor, epoch) -> {
                     cursor.offset = Math.max(0, offsets.getOrDefault(cursor.partition, 0L));
-                    cursor.doubtful |= address(node).equals(lastAnswerFrom)
-                            && cursor.leaderEpoch.isPresent()
-                            && !generation(cursor.leaderEpoch).equals(generation(epoch));
                     cursor.leaderEpoch = epoch;
                     cursor.uncommitted = false;
                 });
-                lastAnswerFrom = address(node);
             }
         });
-    }
-
-    private static Optional<Integer> generation(Optional<Integer> leaderEpoch) {
-        return leaderEpoch.map(epoch -> epoch >> GENERATION_SHIFT);
-    }
-
-    private static String address(Node node) {
-        return node.host() + ":" + node.port();
     }
 
     private static Errors errorOf(OffsetFetchResponseGroup group) {
@@ -219,7 +199,6 @@ final class LightGroup {
                             .orElse(Errors.NONE))
                     .orElse(Errors.NETWORK_EXCEPTION);
             if (answered(error)) {
-                lastAnswerFrom = address(node);
                 offsets.forEach((cursor, offset) -> {
                     cursor.uncommitted = cursor.offset != offset;
                     stage.events.accept(new Committed(cursor.number, client, offset, nowUs, Clock.nowUs()));

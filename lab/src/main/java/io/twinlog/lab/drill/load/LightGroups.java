@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
@@ -122,11 +121,6 @@ final class LightGroups extends Worker {
 
     private void take(Wire wire, Cursor cursor, FetchResponseData.PartitionData answer) {
         Errors error = Errors.forCode(answer.errorCode());
-        if (cursor.doubtful && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
-            cursor.doubtful = false;
-            cursor.leaderEpoch = Optional.empty();
-            return;
-        }
         if (error != Errors.NONE) {
             wire.refresh();
             cursor.retryUs = Clock.nowUs() + Wire.BACKOFF_US;
