@@ -14,18 +14,25 @@ import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -39,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WholeTransactionsIT {
+    private static final String TRANSACTIONS = "__transaction_state";
     private static final Duration LIMIT = Duration.ofSeconds(60);
 
     @SuppressWarnings("NullAway.Init")
@@ -100,6 +108,51 @@ class WholeTransactionsIT {
 
     @Test
     @Order(2)
+    void refusesToCommitWhatCameToSpanALinkWhileItWasOpen() throws Exception {
+        Crash.createTopic(sandbox, EAST, new NewTopic("local-for-now", 1, (short) 3));
+        try (KafkaProducer<String, String> records = begun("two-topics");
+                KafkaProducer<String, String> offsets = begun("topic-and-offsets");
+                KafkaProducer<String, String> whole = begun("still-whole")) {
+            for (KafkaProducer<String, String> producer : List.of(records, offsets, whole)) {
+                String value = producer == whole ? "whole" : "spanning";
+                producer.send(new ProducerRecord<>("local-for-now", value, value))
+                        .get();
+            }
+            records.send(new ProducerRecord<>("local", "d", "d")).get();
+            offsets.sendOffsetsToTransaction(offsetOf("local"), group());
+            whole.sendOffsetsToTransaction(offsetOf("local-for-now"), group());
+
+            sandbox.twinlog(EAST, "link", "alter", "--exclude-topics", "local");
+
+            try (Reader standby = awaitTopic(WEST, "local-for-now")) {
+                for (KafkaProducer<String, String> spanning : List.of(records, offsets)) {
+                    assertThatThrownBy(spanning::commitTransaction).hasStackTraceContaining("TransactionAbortable");
+                    spanning.abortTransaction();
+                }
+                whole.commitTransaction();
+                Await.until(
+                        LIMIT, () -> !standby.toEnd().seen().isEmpty(), () -> "The commit did not reach the standby.");
+                assertThat(standby.seen()).containsExactly("whole");
+            }
+        }
+    }
+
+    @Test
+    @Order(3)
+    void refusesToCommitWhatSpansALinkAcrossAMoveOfItsCoordinator() throws Exception {
+        try (KafkaProducer<String, String> producer = begun("moving")) {
+            producer.sendOffsetsToTransaction(offsetOf("local"), group());
+            moveCoordinator("moving");
+            producer.send(new ProducerRecord<>("linked", "e", "e")).get();
+
+            assertThatThrownBy(producer::commitTransaction).hasStackTraceContaining("TransactionAbortable");
+
+            producer.abortTransaction();
+        }
+    }
+
+    @Test
+    @Order(4)
     void anOfflinePartitionHoldsBackOnlyTheTransactionsThatDependOnIt() throws Exception {
         // It is also the driver and a coordinator, so nothing that it knew can be relied on.
         Node doomed = sandbox.east().brokers().get(0);
@@ -152,13 +205,13 @@ class WholeTransactionsIT {
     }
 
     @Test
-    @Order(3)
+    @Order(5)
     void aFailoverKeepsEachTransactionWholeAndAllThatReadersSaw() throws Exception {
         failOverAfterACrash(EAST, "new-protocol");
     }
 
     @Test
-    @Order(4)
+    @Order(6)
     void theOldWritersCoordinatorsWriteNoMarkers() throws Exception {
         sandbox.start(EAST);
 
@@ -175,13 +228,13 @@ class WholeTransactionsIT {
     }
 
     @Test
-    @Order(5)
+    @Order(7)
     void theSameHoldsForTheOldProtocol() throws Exception {
         failOverAfterACrash(WEST, "old-protocol");
     }
 
     @Test
-    @Order(6)
+    @Order(8)
     void aSwitchoverKeepsEveryCommitAndAbortsWhatStaysOpen() throws Exception {
         sandbox.start(WEST);
         sandbox.twinlog(WEST, "rejoin");
@@ -239,6 +292,59 @@ class WholeTransactionsIT {
                                     .get(new TopicPartition(
                                             topic, cut.path("partition").asInt())))
                             .isLessThanOrEqualTo(cut.path("cut_offset").asLong()));
+        }
+    }
+
+    private KafkaProducer<String, String> begun(String transactionalId) {
+        KafkaProducer<String, String> producer = Transfers.producer(sandbox, EAST, transactionalId);
+        producer.initTransactions();
+        producer.beginTransaction();
+        return producer;
+    }
+
+    private Reader awaitTopic(String cluster, String topic) throws Exception {
+        try (Admin admin = admin(cluster)) {
+            Await.until(
+                    LIMIT,
+                    () -> admin.listTopics()
+                            .names()
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .join()
+                            .contains(topic),
+                    () -> "The topic did not reach " + cluster + ".");
+        }
+        return new Reader(sandbox, cluster, topic, READ_COMMITTED);
+    }
+
+    /** Makes another replica the preferred leader of the ID's partition of the transaction log, and elects it. */
+    private void moveCoordinator(String transactionalId) throws Exception {
+        try (Admin admin = admin(EAST)) {
+            List<TopicPartitionInfo> logs = admin.describeTopics(List.of(TRANSACTIONS))
+                    .allTopicNames()
+                    .get()
+                    .get(TRANSACTIONS)
+                    .partitions();
+            TopicPartitionInfo log = logs.get(Utils.abs(transactionalId.hashCode()) % logs.size());
+            List<Integer> replicas = log.replicas().stream()
+                    .map(replica -> replica.id())
+                    .sorted(Comparator.comparing(id -> id == log.leader().id()))
+                    .toList();
+            TopicPartition partition = new TopicPartition(TRANSACTIONS, log.partition());
+            admin.alterPartitionReassignments(Map.of(partition, Optional.of(new NewPartitionReassignment(replicas))))
+                    .all()
+                    .get();
+            admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).all().get();
+            Await.until(
+                    LIMIT,
+                    () -> admin.describeTransactions(List.of(transactionalId))
+                                    .description(transactionalId)
+                                    .toCompletionStage()
+                                    .toCompletableFuture()
+                                    .join()
+                                    .coordinatorId()
+                            == replicas.get(0),
+                    () -> "The coordinator did not move.");
         }
     }
 

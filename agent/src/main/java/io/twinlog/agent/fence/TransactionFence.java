@@ -8,20 +8,14 @@ import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.coordinator.transaction.TransactionMetadata;
-import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +33,6 @@ final class TransactionFence {
 
     void register() {
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
-        broker.requests().before(ApiKeys.END_TXN, this::refuseSpanningCommit);
         broker.requests().before(ApiKeys.PRODUCE, this::refuseWrite);
         broker.requests().after(ApiKeys.END_TXN, this::ended);
     }
@@ -58,40 +51,16 @@ final class TransactionFence {
         return true;
     }
 
-    /** A transaction comes to span links if one is made or altered while it is open. No flip could keep it whole. */
-    private boolean refuseSpanningCommit(Request request) {
-        EndTxnRequestData end = request.body(EndTxnRequest.class).data();
-        LinkView view = broker.view();
-        if (!end.committed() || view.links().isEmpty()) {
-            return false;
-        }
-        Predicate<TransactionMetadata> isOpen =
-                kafkas -> kafkas.state() == TransactionState.ONGOING && kafkas.producerId() == end.producerId();
-        boolean spans = topicsOf(end.transactionalId(), isOpen).stream()
-                        .map(topic ->
-                                Optional.ofNullable(view.linkOfTopic(topic)).map(Link::name))
-                        .distinct()
-                        .count()
-                > 1;
-        if (spans) {
-            broker.requests().fail(request, Errors.TRANSACTION_ABORTABLE.exception());
-        }
-        return spans;
-    }
-
-    /** The applications' topics in an ID's transaction, if it passes a test. */
-    private List<String> topicsOf(String transactionalId, Predicate<TransactionMetadata> test) {
+    /** The topics in an ID's transaction. */
+    private List<String> topicsOf(String transactionalId) {
         return broker.requests()
                 .apis()
                 .txnCoordinator()
                 .transactionManager()
                 .getTransactionMetadata(transactionalId)
-                .map(kafkas -> kafkas.inLock(() -> test.test(kafkas)
-                        ? kafkas.topicPartitions().stream()
-                                .map(TopicPartition::topic)
-                                .filter(topic -> !Internal.isInternal(topic))
-                                .toList()
-                        : List.<String>of()))
+                .map(kafkas -> kafkas.inLock(() -> kafkas.topicPartitions().stream()
+                        .map(TopicPartition::topic)
+                        .toList()))
                 .orElse(List.of());
     }
 
@@ -139,7 +108,7 @@ final class TransactionFence {
 
     private boolean mayBelong(TransactionRequest transaction, Link link) {
         Set<String> topics = new HashSet<>(transaction.topics());
-        topics.addAll(topicsOf(transaction.id(), any -> true));
+        topics.addAll(topicsOf(transaction.id()));
         topics.removeIf(Internal::isInternal);
         if (!topics.isEmpty()) {
             return topics.stream().anyMatch(link.spec()::coversTopic);

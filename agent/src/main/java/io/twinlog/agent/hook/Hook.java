@@ -155,6 +155,12 @@ enum Hook {
             "addTxnMarkersToSend",
             4,
             "point.PointAdvice$SendMarkers"),
+    /** Joins the marker requests that wait for one broker, so that a commit's markers land close together. */
+    JOIN_MARKERS(
+            "kafka.coordinator.transaction.TransactionMarkerChannelManager",
+            "generateRequests",
+            0,
+            "point.PointAdvice$JoinMarkers"),
     /** Learns that a transaction's markers have all landed. */
     TRANSACTION_STATE(
             "org.apache.kafka.coordinator.transaction.TransactionMetadata",

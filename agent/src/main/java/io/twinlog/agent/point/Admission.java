@@ -5,11 +5,14 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,10 +39,15 @@ final class Admission {
 
     record Admitted(boolean allowed) {}
 
+    /** A transaction that began at this coordinator, which then had these links. */
+    private record Beginning(TransactionMetadata transaction, List<LinkSpec> links) {}
+
     private final Broker broker;
     private final Coordinator coordinator;
     /** Who owns the offsets of each open transaction that has committed some. */
     private final Map<String, Set<String>> offsetOwners = new ConcurrentHashMap<>();
+
+    private final Map<String, Beginning> beginnings = new ConcurrentHashMap<>();
 
     Admission(Broker broker, Coordinator coordinator) {
         this.broker = broker;
@@ -49,7 +57,8 @@ final class Admission {
                 .repeat(
                         "admission",
                         Duration.ofSeconds(1),
-                        () -> offsetOwners.keySet().removeIf(id -> coordinator.find(id) == null));
+                        () -> List.of(offsetOwners, beginnings)
+                                .forEach(known -> known.keySet().removeIf(id -> coordinator.find(id) == null)));
     }
 
     static String owner(@Nullable Link link) {
@@ -64,11 +73,36 @@ final class Admission {
             return Errors.NONE;
         }
         List<TopicPartition> present = openPartitions(known.transactionMetadata());
-        if (!isWhole(transactionalId, present, owners(added))) {
+        if (!staysWhole(transactionalId, present, owners(added))) {
             return Errors.POLICY_VIOLATION;
+        }
+        if (present.isEmpty()) {
+            beginnings.put(transactionalId, new Beginning(known.transactionMetadata(), specs(view)));
         }
         // Every client retries this error, so the transaction begins on whichever cluster writes next.
         return present.isEmpty() && isSwitchingOver(view, added) ? Errors.CONCURRENT_TRANSACTIONS : Errors.NONE;
+    }
+
+    /** The partitions of this producer's open transaction, unless each was admitted here under the present links. */
+    List<TopicPartition> unseen(String transactionalId, long producerId, short producerEpoch) {
+        CoordinatorEpochAndTxnMetadata known = coordinator.find(transactionalId);
+        if (known == null) {
+            return List.of();
+        }
+        TransactionMetadata transaction = known.transactionMetadata();
+        Beginning beginning = beginnings.get(transactionalId);
+        boolean seen = beginning != null
+                && beginning.transaction() == transaction
+                && beginning.links().equals(specs(broker.view()));
+        // Kafka answers a zombie, and the retry of a commit that is being decided.
+        boolean open = transaction.inLock(() -> transaction.producerId() == producerId
+                && transaction.producerEpoch() == producerEpoch
+                && !transaction.pendingState().equals(Optional.of(TransactionState.PREPARE_COMMIT)));
+        return open && !seen ? openPartitions(transaction) : List.of();
+    }
+
+    private static List<LinkSpec> specs(LinkView view) {
+        return view.links().stream().map(Link::spec).toList();
     }
 
     /** The next transaction may commit offsets before this one's markers have landed, so these are forgotten now. */
@@ -78,6 +112,7 @@ final class Admission {
                 && state != TransactionState.COMPLETE_COMMIT
                 && state != TransactionState.COMPLETE_ABORT) {
             offsetOwners.remove(transaction.transactionalId());
+            beginnings.remove(transaction.transactionalId());
         }
     }
 
@@ -87,17 +122,22 @@ final class Admission {
         if (known == null) {
             return new Admitted(true);
         }
-        boolean whole = isWhole(call.transactionalId(), openPartitions(known.transactionMetadata()), call.owners());
+        boolean whole = staysWhole(call.transactionalId(), openPartitions(known.transactionMetadata()), call.owners());
         if (whole) {
             offsetOwners.put(call.transactionalId(), call.owners());
         }
         return new Admitted(whole);
     }
 
-    private boolean isWhole(String transactionalId, List<TopicPartition> present, Set<String> added) {
-        Set<String> owners = owners(present);
-        owners.addAll(added);
-        owners.addAll(offsetOwners.getOrDefault(transactionalId, Set.of()));
+    private boolean staysWhole(String transactionalId, List<TopicPartition> present, Set<String> added) {
+        Set<String> others = new HashSet<>(added);
+        others.addAll(offsetOwners.getOrDefault(transactionalId, Set.of()));
+        return isWhole(transactionalId, present, others);
+    }
+
+    boolean isWhole(String transactionalId, List<TopicPartition> partitions, Set<String> otherOwners) {
+        Set<String> owners = owners(partitions);
+        owners.addAll(otherOwners);
         if (owners.size() > 1) {
             LOG.warn(
                     "Refused transaction {}, which would span {}; put its topics and its group in one link.",

@@ -23,7 +23,6 @@ import io.twinlog.core.point.PointCalls.Released;
 import io.twinlog.core.point.PointCalls.SurveyCommits;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,13 +30,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.coordinator.transaction.TransactionLog;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** A transaction coordinator's part in rounds and switchovers. */
 final class CoordinatorCalls {
@@ -125,10 +119,10 @@ final class CoordinatorCalls {
     }
 
     /** Returns those that are stuck. */
-    private List<Markers.Decided> awaitLanding(Link link, boolean abortsToo, Duration patience)
+    private List<Markers.Decided> awaitLanding(Link link, boolean last, Duration patience)
             throws InterruptedException, ExecutionException {
         MarkerGate.Landing<Markers.Decided> landing =
-                markers.gate().landing(link.spec().id(), abortsToo, patience);
+                markers.gate().landing(link.spec().id(), last, patience);
         landing.expected()
                 .completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS)
                 .get();
@@ -154,6 +148,8 @@ final class CoordinatorCalls {
         Map<PartitionId, Mark> marks = new HashMap<>();
         List<Commit> completed = new ArrayList<>();
         boolean known = true;
+        // Before the marks, so that a commit that lands in between is in one or the other.
+        long inFlightMs = markers.gate().inFlightMs(link.spec().id());
         for (Led led : logs) {
             LedLog log = LedLog.require(broker, layout, led);
             Mark mark = log.mark();
@@ -163,10 +159,12 @@ final class CoordinatorCalls {
             marks.put(led.partition(), mark);
             Mark since = led.since();
             if (known && since != null) {
-                List<Commit> found = CompletedCommits.between(
+                List<CompletedCommits.Completed> found = CompletedCommits.between(
                         new CommitRecords(log.log()), Logs.uncoveredFrom(log.log(), since), mark.offset());
                 known = found != null;
-                completed.addAll(found == null ? List.of() : found);
+                if (found != null) {
+                    found.forEach(each -> completed.add(each.commit()));
+                }
             }
         }
         return new Commits(
@@ -174,49 +172,16 @@ final class CoordinatorCalls {
                 known ? completed : null,
                 stuck.stream().map(this::describe).toList(),
                 markers.gate().patience().toMillis(),
-                busy);
+                busy,
+                inFlightMs);
     }
 
     private Commit describe(Markers.Decided decided) {
         int log = coordinator.logOf(decided.transaction());
-        return new Commit(log, decided.producerId(), decided.completion().producerId(), byTopic(decided.partitions()));
-    }
-
-    private static Map<String, List<Integer>> byTopic(Collection<TopicPartition> partitions) {
-        return partitions.stream()
-                .collect(Collectors.groupingBy(
-                        TopicPartition::topic, Collectors.mapping(TopicPartition::partition, Collectors.toList())));
-    }
-
-    private record CommitRecords(UnifiedLog log) implements CompletedCommits.Log {
-        @Override
-        public long startOffset() {
-            return log.logStartOffset();
-        }
-
-        @Override
-        public boolean read(long from, long to, CompletedCommits reader) {
-            return Logs.readShort(log, from, to, batch -> batch.forEach(record -> tell(reader, record)));
-        }
-
-        private void tell(CompletedCommits reader, Record record) {
-            if (!record.hasKey()
-                    || !(TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord entry)) {
-                return;
-            }
-            TransactionMetadata transaction = entry.metadata();
-            long producerId = transaction.producerId();
-            if (transaction.state() == TransactionState.PREPARE_COMMIT) {
-                reader.prepared(
-                        entry.transactionId(),
-                        new Commit(
-                                log.topicPartition().partition(),
-                                producerId,
-                                producerId,
-                                byTopic(transaction.topicPartitions())));
-            } else if (transaction.state() == TransactionState.COMPLETE_COMMIT) {
-                reader.completed(record.offset(), entry.transactionId(), producerId);
-            }
-        }
+        return new Commit(
+                log,
+                decided.producerId(),
+                decided.completion().producerId(),
+                CommitRecords.byTopic(decided.partitions()));
     }
 }

@@ -92,7 +92,8 @@ record ImageLayout(LinkView view, Link link) implements Layout {
                 .getTopic(link.phase().writerSide() ? shadow.sourceTopic() : shadow.topic(link.spec()));
     }
 
-    private boolean isLinked(String topic) {
+    @Override
+    public boolean isLinked(String topic) {
         Link owner = view.linkOfTopic(topic);
         return owner != null && owner.name().equals(link.name());
     }

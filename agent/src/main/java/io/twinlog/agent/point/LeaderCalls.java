@@ -17,7 +17,10 @@ import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.ListInputs;
 import io.twinlog.core.point.PointCalls.NoteMarks;
 import io.twinlog.core.point.PointCalls.Reached;
+import io.twinlog.core.point.PointCalls.ReadStretches;
+import io.twinlog.core.point.PointCalls.Stretches;
 import io.twinlog.core.point.PointCalls.Target;
+import io.twinlog.core.point.Stretch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,12 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import kafka.cluster.Partition;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /** A partition leader's part in recovery points, on the writer and on the standby. */
 final class LeaderCalls {
@@ -38,15 +37,17 @@ final class LeaderCalls {
     private static final Duration ARRIVAL_WAIT = Duration.ofMillis(40);
 
     private final Broker broker;
-    private final GroupCoordinatorRecordSerde offsetRecords = new GroupCoordinatorRecordSerde();
+    private final ReplicaCoverage coverage;
 
-    LeaderCalls(Broker broker) {
+    LeaderCalls(Broker broker, ReplicaCoverage coverage) {
         this.broker = broker;
+        this.coverage = coverage;
     }
 
     void serve() {
         broker.calls().serve(NoteMarks.class, Access.NODE, (call, caller) -> note(call));
         broker.calls().serve(ListInputs.class, Access.NODE, (call, caller) -> inputs(call));
+        broker.calls().serve(ReadStretches.class, Access.NODE, (call, caller) -> read(call));
         broker.calls().serve(AwaitMarks.class, Access.NODE, (call, caller) -> await(call));
     }
 
@@ -84,11 +85,12 @@ final class LeaderCalls {
         for (Led led : call.logs()) {
             UnifiedLog log = LedLog.require(broker, layout, led).log();
             long from = Logs.uncoveredFrom(log, Objects.requireNonNull(led.since()));
-            boolean read = Logs.readShort(log, from, log.highWatermark(), batch -> {
-                if (batch.isTransactional() && !batch.isControlBatch()) {
-                    batch.forEach(record -> addInput(offsets, led.partition().index(), batch.producerId(), record));
-                }
-            });
+            boolean read = Logs.readShort(
+                    log,
+                    from,
+                    log.highWatermark(),
+                    batch -> OffsetRecords.inputs(led.partition().index(), batch)
+                            .forEach(input -> offsets.merge(input.at(0), input.offset(), Math::max)));
             if (!read) {
                 return new Inputs(null);
             }
@@ -98,30 +100,41 @@ final class LeaderCalls {
                 .toList());
     }
 
-    private void addInput(Map<Input, Long> offsets, int log, long producerId, Record record) {
-        CoordinatorRecord entry = offsetRecords.deserialize(record.key(), record.value());
-        if (entry.key() instanceof OffsetCommitKey key
-                && entry.value() != null
-                && entry.value().message() instanceof OffsetCommitValue value) {
-            offsets.merge(new Input(log, producerId, key.topic(), key.partition(), 0), value.offset(), Math::max);
+    private Stretches read(ReadStretches call) {
+        ImageLayout layout = standbyLayout(call.link());
+        List<Stretch> stretches = new ArrayList<>();
+        for (Led led : call.partitions()) {
+            UnifiedLog log = ledLog(layout, led.partition());
+            if (log != null) {
+                coverage.replica(log).stretch(led).ifPresent(stretches::add);
+            }
         }
+        return new Stretches(stretches);
+    }
+
+    private ImageLayout standbyLayout(String name) {
+        LinkView view = broker.view();
+        Link link = view.link(name);
+        if (link == null || link.phase().writerSide()) {
+            throw new NoAnswer("broker " + broker.brokerId() + " is not a standby of link " + name);
+        }
+        return new ImageLayout(view, link);
+    }
+
+    private @Nullable UnifiedLog ledLog(ImageLayout layout, PartitionId id) {
+        Partition partition = layout.replica(broker.server().replicaManager(), id);
+        scala.Option<UnifiedLog> log = partition == null ? scala.Option.empty() : partition.leaderLogIfLocal();
+        return log.isDefined() ? log.get() : null;
     }
 
     private Reached await(AwaitMarks call) throws InterruptedException {
-        LinkView view = broker.view();
-        Link link = view.link(call.link());
-        if (link == null || link.phase().writerSide()) {
-            throw new NoAnswer("broker " + broker.brokerId() + " is not a standby of link " + call.link());
-        }
-        ImageLayout layout = new ImageLayout(view, link);
+        ImageLayout layout = standbyLayout(call.link());
         List<Target> targets = call.targets();
         Map<Integer, UnifiedLog> missing = new HashMap<>();
         for (int i = 0; i < targets.size(); i++) {
-            Partition partition = layout.replica(
-                    broker.server().replicaManager(), targets.get(i).partition());
-            scala.Option<UnifiedLog> log = partition == null ? scala.Option.empty() : partition.leaderLogIfLocal();
-            if (log.isDefined()) {
-                missing.put(i, log.get());
+            UnifiedLog log = ledLog(layout, targets.get(i).partition());
+            if (log != null) {
+                missing.put(i, log);
             }
         }
         List<Integer> reached = new ArrayList<>();

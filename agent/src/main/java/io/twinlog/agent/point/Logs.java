@@ -59,16 +59,24 @@ final class Logs {
 
     /** The first commit marker in a range, or else the end of the range. Reads only the headers of other batches. */
     static long firstCommit(UnifiedLog log, long from, long to) {
-        return find(log, from, to, batch -> {
-            if (!batch.isControlBatch()) {
-                return false;
-            }
-            Iterator<Record> marker = batch.iterator();
-            return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
-        });
+        return find(log, from, to, Logs::isCommit);
     }
 
-    private static long find(UnifiedLog log, long from, long to, Predicate<RecordBatch> test) {
+    /** Whether a batch is a commit marker, or a marker that cleaning has emptied. */
+    static boolean mayCommit(RecordBatch batch) {
+        return batch.isControlBatch() && (!batch.iterator().hasNext() || isCommit(batch));
+    }
+
+    private static boolean isCommit(RecordBatch batch) {
+        if (!batch.isControlBatch()) {
+            return false;
+        }
+        Iterator<Record> marker = batch.iterator();
+        return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
+    }
+
+    /** The first batch in a range that passes a test, or else the end of the range. */
+    static long find(UnifiedLog log, long from, long to, Predicate<RecordBatch> test) {
         long next = from;
         while (next < to) {
             long start = Math.max(next, log.logStartOffset());

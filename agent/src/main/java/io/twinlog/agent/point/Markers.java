@@ -25,7 +25,7 @@ import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 
-/** Stands between this broker's transaction coordinator and its marker channel, for transactions of a link. */
+/** Stands between this broker's transaction coordinator and its marker channel. */
 final class Markers {
     /** How soon waiting markers notice a new lease, a new phase or a hold that has run out. */
     private static final Duration TICK = Duration.ofMillis(20);
@@ -59,7 +59,8 @@ final class Markers {
 
     private final Broker broker;
     private final Coordinator coordinator;
-    private final MarkerGate<Decided> gate = new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated);
+    private final MarkerGate<Decided> gate =
+            new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated, this::bearsOn);
     private final Map<UUID, LinkVersion> finalPoints = new ConcurrentHashMap<>();
     private final ThreadLocal<Boolean> sending = ThreadLocal.withInitial(() -> false);
 
@@ -88,17 +89,13 @@ final class Markers {
         return gate;
     }
 
-    /** True if the markers are sent from here, now or later. */
+    /** True if the markers are sent from here, now or later. Those of no link are watched too, since one may begin. */
     boolean takeOver(Decided decided) {
-        LinkView view = broker.view();
-        if (view.links().isEmpty() || sending.get()) {
+        if (sending.get()) {
             return false;
         }
         TransactionMetadata transaction = decided.transaction();
-        Set<UUID> links = Coordinator.linksOf(view, decided.partitions());
-        if (links.isEmpty()) {
-            return false;
-        }
+        Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions());
         boolean commit = decided.result() == TransactionResult.COMMIT;
         Ending<Decided> ending = new Ending<>(
                 transaction.transactionalId(), links, commit, coordinator.isLoadingOnThisThread(), decided);
@@ -139,6 +136,12 @@ final class Markers {
             }
         }
         return Passage.ALL;
+    }
+
+    /** Every link's point marks the offsets logs, and the standby counts all the markers in them. */
+    private boolean bearsOn(Decided decided, UUID link) {
+        return decided.partitions().stream().anyMatch(Coordinator::isOffsets)
+                || Coordinator.linksOf(broker.view(), decided.partitions()).contains(link);
     }
 
     private boolean isReplicated(Decided decided) {

@@ -45,8 +45,11 @@ final class OffsetAdmission {
                 || view.links().stream().anyMatch(link -> coversAll(link.spec(), commit.groupId()))) {
             return false;
         }
-        int coordinator = coordinatorOf(view, commit.transactionalId());
-        if (coordinator < 0 || admitted.contains(request) || !mayWrite(request, commit.transactionalId())) {
+        int coordinator = leaderOf(
+                view,
+                Shadow.TRANSACTIONS,
+                broker.server().transactionCoordinator().partitionFor(commit.transactionalId()));
+        if (coordinator < 0 || admitted.contains(request) || !mayWrite(broker, request, commit.transactionalId())) {
             return false;
         }
         broker.network()
@@ -77,27 +80,30 @@ final class OffsetAdmission {
         return link.topics().equals(NameFilter.ALL) && link.coversGroup(group);
     }
 
-    /** An offset crosses over only if one link covers both its topic and its group. */
     private static Set<String> owners(LinkView view, TxnOffsetCommitRequestData commit) {
         Set<String> owners = new TreeSet<>();
         for (TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic topic : commit.topics()) {
             TopicImage byId = topic.name().isEmpty() ? view.image().topics().getTopic(topic.topicId()) : null;
-            Link link = view.linkOfTopic(byId == null ? topic.name() : byId.name());
-            owners.add(Admission.owner(link != null && link.spec().coversGroup(commit.groupId()) ? link : null));
+            owners.add(owner(view, commit.groupId(), byId == null ? topic.name() : byId.name()));
         }
         return owners;
     }
 
-    private int coordinatorOf(LinkView view, String transactionalId) {
-        TopicImage log = view.image().topics().getTopic(Shadow.TRANSACTIONS.sourceTopic());
-        PartitionRegistration state = log == null
-                ? null
-                : log.partitions().get(broker.server().transactionCoordinator().partitionFor(transactionalId));
+    /** An offset crosses over only if one link covers both its topic and its group. */
+    static String owner(LinkView view, String group, String topic) {
+        Link link = view.linkOfTopic(topic);
+        return Admission.owner(link != null && link.spec().coversGroup(group) ? link : null);
+    }
+
+    /** Negative if there is none. */
+    static int leaderOf(LinkView view, Shadow coordinators, int index) {
+        TopicImage log = view.image().topics().getTopic(coordinators.sourceTopic());
+        PartitionRegistration state = log == null ? null : log.partitions().get(index);
         return state == null ? -1 : state.leader;
     }
 
     /** Kafka refuses a request that may not, so it must leave no trace at the coordinator. */
-    private boolean mayWrite(Request request, String transactionalId) {
+    static boolean mayWrite(Broker broker, Request request, String transactionalId) {
         return broker.requests()
                 .apis()
                 .authHelper()

@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Set;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.server.util.RequestAndCompletionHandler;
 import org.apache.kafka.storage.internals.log.CompletedTxn;
 import org.apache.kafka.storage.internals.log.FetchDataInfo;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
@@ -37,6 +39,13 @@ final class PointAdvice {
                 @Advice.Argument(2) TransactionMetadata transaction,
                 @Advice.Argument(3) TxnTransitMetadata completion) {
             return PointHooks.sendMarkers(channel, coordinatorEpoch, result, transaction, completion);
+        }
+    }
+
+    static final class JoinMarkers {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return(readOnly = false) Collection<RequestAndCompletionHandler> requests) {
+            requests = PointHooks.joinMarkers(requests);
         }
     }
 

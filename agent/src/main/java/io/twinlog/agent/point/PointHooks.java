@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Set;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.server.util.RequestAndCompletionHandler;
 import org.apache.kafka.storage.internals.log.CompletedTxn;
 import org.apache.kafka.storage.internals.log.FetchDataInfo;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
@@ -25,14 +27,14 @@ import scala.runtime.BoxedUnit;
 
 /** What the recovery point's advice calls. Controllers use some of the same classes, and there it does nothing. */
 public final class PointHooks {
-    private record Parts(Markers markers, Admission admission, ReaderHold readers) {}
+    private record Parts(Markers markers, Admission admission, ReaderHold readers, MarkerRequests requests) {}
 
     private static volatile @Nullable Parts parts;
 
     private PointHooks() {}
 
     static void install(Markers markers, Admission admission, ReaderHold readers) {
-        parts = new Parts(markers, admission, readers);
+        parts = new Parts(markers, admission, readers, new MarkerRequests());
     }
 
     /** True if Kafka must not send the markers now. */
@@ -46,6 +48,11 @@ public final class PointHooks {
         return now != null
                 && now.markers()
                         .takeOver(Markers.Decided.of(channel, coordinatorEpoch, result, transaction, completion));
+    }
+
+    public static Collection<RequestAndCompletionHandler> joinMarkers(Collection<RequestAndCompletionHandler> made) {
+        Parts now = parts;
+        return now == null ? made : now.requests().join(made, System.currentTimeMillis());
     }
 
     public static void transitioned(TransactionMetadata transaction) {

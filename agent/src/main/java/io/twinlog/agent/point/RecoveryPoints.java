@@ -8,6 +8,9 @@ import org.apache.kafka.image.MetadataDelta;
 
 /** Keeps transactions whole across a cut: takes recovery points on the writer, and honours them on the standby. */
 public final class RecoveryPoints implements Component {
+    /** Since this protocol the standby finds points by itself, and group coordinators tell whose offsets a transaction holds. */
+    static final int PROTOCOL = 2;
+
     private final Markers markers;
     private final WriterPoints writer;
     private final ReplicaCoverage coverage;
@@ -20,11 +23,13 @@ public final class RecoveryPoints implements Component {
         coverage = new ReplicaCoverage(broker);
         standby = new StandbyPoints(broker, coverage);
         new CoordinatorCalls(broker, coordinator, markers).serve();
-        new LeaderCalls(broker).serve();
+        new LeaderCalls(broker, coverage).serve();
         new MarkerFence(broker).install();
         new OffsetAdmission(broker).install();
+        Admission admission = new Admission(broker, coordinator);
+        new CommitAdmission(broker, admission).install();
         broker.provide(Coverage.class, coverage);
-        PointHooks.install(markers, new Admission(broker, coordinator), new ReaderHold(coverage));
+        PointHooks.install(markers, admission, new ReaderHold(coverage));
     }
 
     @Override
@@ -42,6 +47,9 @@ public final class RecoveryPoints implements Component {
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         if (delta.configsDelta() != null) {
             coverage.wakeReaders();
+        }
+        if (delta.topicsDelta() != null) {
+            coverage.replicasChanged();
         }
         standby.onMetadata();
     }

@@ -5,8 +5,12 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.CommitTrail;
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.Mark;
+import io.twinlog.core.point.PointCalls.Led;
+import io.twinlog.core.point.Stretch;
+import io.twinlog.core.point.StretchReader;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
@@ -101,6 +105,13 @@ final class Replica {
         return read.found()
                 ? new Kept(read.until(), Math.max(log.logStartOffset(), Math.min(mark.stableOffset(), from)))
                 : known;
+    }
+
+    /** Empty if the log was truncated meanwhile. */
+    Optional<Stretch> stretch(Led led) {
+        int before = truncations.get();
+        Stretch stretch = StretchReader.read(new MirroredLog(led.partition(), log, trail), led);
+        return Optional.of(stretch).filter(read -> truncations.get() == before);
     }
 
     /** Reads what {@link #kept} would need. True if it had to. */

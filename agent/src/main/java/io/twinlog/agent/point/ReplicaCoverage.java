@@ -5,9 +5,11 @@ import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.Layout;
 import io.twinlog.core.point.Mark;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
@@ -48,7 +51,12 @@ final class ReplicaCoverage implements Coverage {
     private final Loop loop;
     private final Map<ProducerStateManager, Replica> replicas = new ConcurrentHashMap<>();
     private final Set<TopicPartition> held = ConcurrentHashMap.newKeySet();
+    /** Replicas whose readers may be held only because their log has yet to be read. */
+    private final Set<UnifiedLog> unread = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable Points points;
+    /** When the replicas were last listed. */
+    private volatile @Nullable Era listed;
 
     ReplicaCoverage(Broker broker) {
         this.broker = broker;
@@ -116,6 +124,9 @@ final class ReplicaCoverage implements Coverage {
         Replica replica = replica(log);
         int version = replica.version();
         Kept kept = replica.kept(mark(link, replica.id()), false);
+        if (kept.cutOffset() != Long.MAX_VALUE) {
+            unread.add(log);
+        }
         replica.remember(kept.cutOffset() == Long.MAX_VALUE ? now.era() : now, version, kept);
         return kept;
     }
@@ -174,7 +185,7 @@ final class ReplicaCoverage implements Coverage {
     /** The records that have reached the partitions that this broker leads, but that a failover would not keep. */
     long recordsAtRisk(Link link) {
         long records = 0;
-        for (Partition partition : localPartitions(link)) {
+        for (Partition partition : localPartitions(broker.view().topics(link))) {
             scala.Option<UnifiedLog> log = partition.leaderLogIfLocal();
             if (log.isDefined()) {
                 records += Math.max(
@@ -227,29 +238,67 @@ final class ReplicaCoverage implements Coverage {
         return points = new Points(view, byLink, before != null && before.era().equals(era) ? before.era() : era);
     }
 
-    /** Starts a trail for each standby replica, reads what the trail cannot tell, and forgets the other replicas. */
+    /** Partitions have come, gone or moved. */
+    void replicasChanged() {
+        listed = null;
+    }
+
+    /** Reads what a trail cannot tell. An idle replica costs nothing here. */
     private void tidy() {
-        Set<ProducerStateManager> unused = new HashSet<>(replicas.keySet());
+        Era era = points().era();
+        if (!era.equals(listed)) {
+            listed = era;
+            listReplicas();
+        }
         boolean hasRead = false;
-        for (Link link : broker.view().links()) {
-            for (Partition partition : link.phase().writerSide() ? List.<Partition>of() : localPartitions(link)) {
-                scala.Option<UnifiedLog> log = partition.log();
-                if (log.isDefined()) {
-                    unused.remove(log.get().producerStateManager());
-                    Replica replica = replica(log.get());
-                    hasRead |= replica.catchUp(mark(link, replica.id()));
-                }
+        for (UnifiedLog log : List.copyOf(unread)) {
+            unread.remove(log);
+            Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+            Replica replica = replicas.get(log.producerStateManager());
+            if (link != null && replica != null && !link.phase().writerSide()) {
+                hasRead |= catchUp(log, replica, mark(link, replica.id()));
             }
         }
-        unused.forEach(replicas::remove);
         if (hasRead) {
             wakeReaders();
         }
     }
 
-    private List<Partition> localPartitions(Link link) {
+    private boolean catchUp(UnifiedLog log, Replica replica, Mark mark) {
+        try {
+            return replica.catchUp(mark);
+        } catch (NoAnswer truncated) {
+            unread.add(log);
+            return false;
+        }
+    }
+
+    /** Starts a trail for each standby replica, and forgets the other replicas. */
+    private void listReplicas() {
+        Set<ProducerStateManager> unused = new HashSet<>(replicas.keySet());
+        for (Link link : broker.view().links()) {
+            if (link.phase().writerSide()) {
+                continue;
+            }
+            List<TopicImage> topics = new ArrayList<>(broker.view().topics(link));
+            Stream.of(Shadow.values())
+                    .map(shadow -> broker.view().image().topics().getTopic(shadow.topic(link.spec())))
+                    .filter(Objects::nonNull)
+                    .forEach(topics::add);
+            for (Partition partition : localPartitions(topics)) {
+                partition.log().foreach(log -> {
+                    unused.remove(log.producerStateManager());
+                    replica(log);
+                    return unread.add(log);
+                });
+            }
+        }
+        unused.forEach(replicas::remove);
+    }
+
+    private List<Partition> localPartitions(List<TopicImage> topics) {
         List<Partition> local = new ArrayList<>();
-        for (TopicImage topic : broker.view().topics(link)) {
+        for (TopicImage topic : topics) {
             topic.partitions().forEach((index, state) -> {
                 if (Replicas.contains(state.replicas, broker.brokerId())) {
                     broker.server()

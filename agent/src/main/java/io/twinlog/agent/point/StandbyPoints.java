@@ -251,6 +251,11 @@ final class StandbyPoints {
         }
 
         @Override
+        public boolean isUpToDate() {
+            return broker.view().protocol() >= RecoveryPoints.PROTOCOL;
+        }
+
+        @Override
         public String newName() {
             return UUID.randomUUID().toString();
         }

@@ -13,6 +13,8 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.PointCalls.LogEnds;
+import io.twinlog.core.point.PointCalls.ReadLogEnds;
 import io.twinlog.core.point.PointCalls.TakePoint;
 import io.twinlog.core.point.PointDelta;
 import io.twinlog.core.point.Round;
@@ -35,6 +37,7 @@ final class WriterPoints {
     WriterPoints(Broker broker) {
         this.broker = broker;
         broker.calls().serveOnDriverAsync(TakePoint.class, Access.NODE, (call, caller) -> take(call));
+        broker.calls().serveOnDriverAsync(ReadLogEnds.class, Access.NODE, (call, caller) -> logEnds(call));
         broker.calls().serveOnDriverAsync(Steps.TakeFinalPoint.class, Access.NODE, (call, caller) -> takeFinal(call));
     }
 
@@ -48,14 +51,24 @@ final class WriterPoints {
     }
 
     private CompletableFuture<PointDelta> take(TakePoint call) {
-        Link link = broker.view().link(call.link());
-        if (link == null
-                || !link.spec().id().equals(call.linkId())
-                || link.generation() != call.generation()
-                || Markers.isRetired(link)) {
-            throw new NoAnswer("the other cluster is not writing generation " + call.generation());
-        }
+        Link link = writing(call.link(), call.linkId(), call.generation());
         return Round.take(new Cluster(link), link.at(), UUID.randomUUID(), call);
+    }
+
+    private CompletableFuture<LogEnds> logEnds(ReadLogEnds call) {
+        Link link = writing(call.link(), call.linkId(), call.generation());
+        return Round.logEnds(new Cluster(link), link.at(), UUID.randomUUID());
+    }
+
+    private Link writing(String name, UUID id, int generation) {
+        Link link = broker.view().link(name);
+        if (link == null
+                || !link.spec().id().equals(id)
+                || link.generation() != generation
+                || Markers.isRetired(link)) {
+            throw new NoAnswer("the other cluster is not writing generation " + generation);
+        }
+        return link;
     }
 
     private CompletableFuture<Positions> takeFinal(Steps.TakeFinalPoint call) throws InterruptedException {
@@ -89,6 +102,11 @@ final class WriterPoints {
         @Override
         public Layout layout() {
             return new ImageLayout(broker.view(), link);
+        }
+
+        @Override
+        public boolean isUpToDate() {
+            return broker.view().protocol() >= RecoveryPoints.PROTOCOL;
         }
 
         @Override

@@ -26,8 +26,6 @@ public record Bundle(Set<PartitionId> members, Positions inputs, boolean stuck) 
             members.addAll(bundle.members);
             bundle.inputs.byPartition().forEach((partition, read) -> inputs.merge(partition, read, Bundle::further));
         }
-        // The mark of a member lies above what was read of it.
-        inputs.keySet().removeAll(members);
         return new Bundle(members, new Positions(inputs), bundles.stream().anyMatch(Bundle::stuck));
     }
 

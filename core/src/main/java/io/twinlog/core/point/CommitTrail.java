@@ -3,6 +3,8 @@ package io.twinlog.core.point;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The latest commit markers of one replica, so that finding the first uncovered one needs no read. */
 public final class CommitTrail {
@@ -47,6 +49,13 @@ public final class CommitTrail {
     public synchronized void truncatedTo(long endOffset) {
         commits.removeIf(commit -> commit.markerOffset() >= endOffset);
         knownFrom = Math.min(knownFrom, endOffset);
+    }
+
+    /** Where each transaction began, by the offset of its marker, from the given offset on. */
+    synchronized Map<Long, Long> firstOffsets(long from) {
+        return commits.stream()
+                .filter(commit -> commit.markerOffset() >= from)
+                .collect(Collectors.toMap(Commit::markerOffset, Commit::firstOffset));
     }
 
     /** Judges by the known markers alone, of which those from the given offset on are uncovered. */

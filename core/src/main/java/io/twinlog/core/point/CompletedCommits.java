@@ -19,13 +19,17 @@ public final class CompletedCommits {
     public interface Log {
         long startOffset();
 
-        /** Tells the reader of each commit record in the range. False if the range is too long to read. */
+        /** Tells the reader of each record in the range. False if the range is too long to read. */
         boolean read(long from, long to, CompletedCommits reader);
     }
 
+    /** @param again whether the record repeats one whose append had timed out */
+    public record Completed(long offset, Commit commit, int producerEpoch, boolean again) {}
+
     private final long since;
-    private final Map<String, Commit> prepared = new HashMap<>();
-    private final List<Commit> completed = new ArrayList<>();
+    private final Map<String, Completed> prepared = new HashMap<>();
+    private final List<Completed> completed = new ArrayList<>();
+    private long records;
     private boolean unmatched;
 
     private CompletedCommits(long since) {
@@ -38,14 +42,17 @@ public final class CompletedCommits {
      *
      * @return null if they cannot be told, because the range is too long or was compacted
      */
-    public static @Nullable List<Commit> between(Log log, long since, long until) {
+    public static @Nullable List<Completed> between(Log log, long since, long until) {
         if (since >= until) {
             return List.of();
         }
         for (long back = 0; ; back = Math.max(FIRST_LOOK_BACK, back * LOOK_BACK_GROWTH)) {
             CompletedCommits reader = new CompletedCommits(since);
             long from = Math.max(log.startOffset(), since - back);
-            if (!log.read(from, until, reader) || (reader.unmatched && from == log.startOffset())) {
+            // Compaction can take a whole commit and leave no sign but a gap.
+            if (!log.read(from, until, reader)
+                    || reader.records != until - since
+                    || (reader.unmatched && from == log.startOffset())) {
                 return null;
             }
             if (!reader.unmatched) {
@@ -54,20 +61,30 @@ public final class CompletedCommits {
         }
     }
 
-    public void prepared(String transactionalId, Commit commit) {
-        prepared.put(transactionalId, commit);
+    /** Any record. */
+    public void found(long offset) {
+        records += offset >= since ? 1 : 0;
     }
 
-    /** The record may come twice, if its first append timed out. */
+    public void prepared(String transactionalId, Commit commit, int producerEpoch) {
+        prepared.put(transactionalId, new Completed(-1, commit, producerEpoch, false));
+    }
+
     public void completed(long offset, String transactionalId, long producerId) {
-        if (offset < since) {
+        Completed known = prepared.get(transactionalId);
+        if (known == null) {
+            unmatched |= offset >= since;
             return;
         }
-        Commit commit = prepared.get(transactionalId);
-        if (commit == null) {
-            unmatched = true;
-        } else {
-            completed.add(new Commit(commit.log(), commit.producerId(), producerId, commit.partitions()));
+        Commit commit = known.commit();
+        Completed now = new Completed(
+                offset,
+                new Commit(commit.log(), commit.producerId(), producerId, commit.partitions()),
+                known.producerEpoch(),
+                known.offset() >= 0);
+        prepared.put(transactionalId, now);
+        if (offset >= since) {
+            completed.add(now);
         }
     }
 }

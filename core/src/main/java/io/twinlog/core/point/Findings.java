@@ -17,12 +17,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the coordinators and leaders have told one round. */
 final class Findings {
     final Map<PartitionId, Mark> required = new HashMap<>();
     final Map<PartitionId, Mark> optional = new HashMap<>();
+    long inFlightMs;
     private final List<Commit> completed = new ArrayList<>();
     private final List<Input> inputs = new ArrayList<>();
     private List<Commit> stuck = List.of();
@@ -47,6 +48,7 @@ final class Findings {
             patienceMs = Math.max(patienceMs, commits.patienceMs());
             whole |= found == null;
             busy |= commits.busy();
+            inFlightMs = Math.max(inFlightMs, commits.inFlightMs());
             completed.addAll(found == null ? List.of() : found);
         }
     }
@@ -72,13 +74,17 @@ final class Findings {
 
     /** The partitions that completed commits wrote, the offsets logs among them. */
     Set<PartitionId> written(Layout layout) {
-        return completed.stream().flatMap(commit -> partitions(layout, commit)).collect(Collectors.toSet());
+        return completed.stream().flatMap(commit -> commit.partitionsIn(layout)).collect(Collectors.toSet());
     }
 
-    PointDelta delta(Layout layout, Set<PartitionId> gone, long heldMs, Map<String, Long> stagesMs) {
+    PointDelta delta(
+            Layout layout, Set<PartitionId> gone, long heldMs, Map<String, Long> stagesMs, @Nullable Marks epochs) {
         if (whole) {
-            Bundle all = new Bundle(Set.copyOf(layout.all()), Positions.NONE, hasStuck());
-            return new PointDelta(new Marks(required), Marks.NONE, List.of(all), true, gone, heldMs, stagesMs);
+            Bundle all = new Bundle(
+                    Set.copyOf(layout.all()),
+                    Positions.NONE,
+                    stuck.stream().anyMatch(commit -> mayBeLinked(layout, commit)));
+            return new PointDelta(new Marks(required), Marks.NONE, List.of(all), true, gone, heldMs, stagesMs, epochs);
         }
         List<Bundle> each = new ArrayList<>();
         completed.forEach(commit -> addBundle(each, layout, commit, false));
@@ -100,11 +106,11 @@ final class Findings {
                         .stream()
                         .map(Bundle::union)
                         .toList();
-        return new PointDelta(new Marks(required), new Marks(optional), bundles, false, gone, heldMs, stagesMs);
+        return new PointDelta(new Marks(required), new Marks(optional), bundles, false, gone, heldMs, stagesMs, epochs);
     }
 
     private static void addBundle(List<Bundle> bundles, Layout layout, Commit commit, boolean stuck) {
-        Set<PartitionId> members = partitions(layout, commit)
+        Set<PartitionId> members = commit.partitionsIn(layout)
                 .map(partition -> Layout.isLog(partition) ? Lanes.of(partition, commit.producerId()) : partition)
                 .collect(Collectors.toCollection(HashSet::new));
         if (!members.isEmpty()) {
@@ -115,9 +121,9 @@ final class Findings {
         }
     }
 
-    private static Stream<PartitionId> partitions(Layout layout, Commit commit) {
-        return commit.partitions().entrySet().stream()
-                .flatMap(topic -> topic.getValue().stream().map(index -> layout.find(topic.getKey(), index)))
-                .filter(Objects::nonNull);
+    /** Others are named too, since they share the offsets logs. */
+    private static boolean mayBeLinked(Layout layout, Commit commit) {
+        Set<String> topics = commit.partitions().keySet();
+        return topics.stream().anyMatch(layout::isLinked) || topics.equals(Set.of(Shadow.OFFSETS.sourceTopic()));
     }
 }

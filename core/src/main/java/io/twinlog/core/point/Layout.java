@@ -23,6 +23,9 @@ public interface Layout {
     @Nullable
     PartitionId find(String topic, int index);
 
+    /** Whether the link covers a topic of this name, which need not exist. */
+    boolean isLinked(String topic);
+
     /** The name that operators know. */
     String describe(PartitionId partition);
 

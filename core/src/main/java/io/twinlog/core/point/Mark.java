@@ -32,6 +32,11 @@ public record Mark(long offset, int leaderEpoch, long stableOffset) {
         return ORDER.compare(this, other) < 0;
     }
 
+    /** Whether it covers all that the other does. */
+    public boolean reaches(Mark other) {
+        return !isBefore(new Mark(other.offset, other.leaderEpoch, Long.MIN_VALUE));
+    }
+
     public Position position() {
         return new Position(offset, leaderEpoch);
     }

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -66,6 +68,7 @@ public final class MarkerGate<T> {
     private final LongSupplier nanos;
     private final Function<UUID, Passage> passages;
     private final Predicate<T> isReplicated;
+    private final BiPredicate<T, UUID> bearsOn;
     private final Patience patience;
     private final Map<String, Ending<T>> waiting = new LinkedHashMap<>();
     private final Map<String, Flight<T>> inFlight = new HashMap<>();
@@ -74,8 +77,15 @@ public final class MarkerGate<T> {
     /**
      * @param isReplicated whether a resumed ending's decision is replicated. A new coordinator loads its whole log, and
      *     markers sent for a decision that the next election loses would be known to no round.
+     * @param bearsOn whether markers go to a partition that a link's point marks. It is asked afresh each time, since a
+     *     link can begin, or take in a topic, while they are in flight.
      */
-    public MarkerGate(LongSupplier nanos, Function<UUID, Passage> passages, Predicate<T> isReplicated) {
+    public MarkerGate(
+            LongSupplier nanos,
+            Function<UUID, Passage> passages,
+            Predicate<T> isReplicated,
+            BiPredicate<T, UUID> bearsOn) {
+        this.bearsOn = bearsOn;
         this.isReplicated = isReplicated;
         this.nanos = nanos;
         this.patience = new Patience(nanos.getAsLong());
@@ -133,14 +143,29 @@ public final class MarkerGate<T> {
         return patience.needed(nanos.getAsLong());
     }
 
-    /** @param wait what has been in flight for longer is not waited for */
-    public synchronized Landing<T> landing(UUID link, boolean abortsToo, Duration wait) {
+    /**
+     * @param last whether it is for a final point, which waits for the link's aborts too, but for no other link
+     * @param wait what has been in flight for longer is not waited for
+     */
+    public synchronized Landing<T> landing(UUID link, boolean last, Duration wait) {
         return new Landing<>(
                 inFlight.values().stream()
-                        .filter(flight -> flight.ending().links().contains(link)
-                                && (abortsToo || flight.ending().commit()))
+                        .filter(flight -> last
+                                ? flight.ending().links().contains(link)
+                                : flight.ending().commit()
+                                        && bearsOn.test(flight.ending().markers(), link))
                         .toList(),
                 nanos.getAsLong() - wait.toNanos());
+    }
+
+    /** For how long a link's oldest commit has been in flight, rounded up; 0 if none is. */
+    public synchronized long inFlightMs(UUID link) {
+        return inFlight.values().stream()
+                .filter(flight ->
+                        flight.ending().commit() && flight.ending().links().contains(link))
+                .mapToLong(flight -> TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - flight.sinceNanos()) + 1)
+                .max()
+                .orElse(0);
     }
 
     /** What is waiting or in flight. */
@@ -162,15 +187,16 @@ public final class MarkerGate<T> {
                         case COMMITS -> ending.commit();
                         case NONE -> false;
                     };
-            if (!open || (ending.commit() && !ending.resumed() && isHeld(link))) {
+            if (!open) {
                 return false;
             }
         }
-        return !ending.resumed() || isReplicated.test(ending.markers());
+        return ending.resumed() ? isReplicated.test(ending.markers()) : !(ending.commit() && isHeld(ending));
     }
 
-    private boolean isHeld(UUID link) {
-        return holds.values().stream().anyMatch(hold -> hold.link().equals(link) && !hasRunOut(hold));
+    private boolean isHeld(Ending<T> ending) {
+        return holds.values().stream()
+                .anyMatch(hold -> !hasRunOut(hold) && bearsOn.test(ending.markers(), hold.link()));
     }
 
     private boolean hasRunOut(Hold hold) {

@@ -25,6 +25,10 @@ final class PendingBundle {
     final Set<PartitionId> unmarked = new HashSet<>();
     final Set<PartitionId> missing = new HashSet<>();
     final Map<PartitionId, Position> missingInputs = new HashMap<>();
+    /** Which round gave each mark, and last named each input. A round goes by its {@link #sinceNanos}. */
+    final Map<PartitionId, Long> markedIn = new HashMap<>();
+
+    private final Map<PartitionId, Long> readIn = new HashMap<>();
     /** The first of these commits completed after this time. */
     final long sinceNanos;
 
@@ -42,6 +46,7 @@ final class PendingBundle {
     static PendingBundle optional(PartitionId partition, Mark mark, long sinceNanos) {
         PendingBundle pending = new PendingBundle(sinceNanos);
         pending.mark(partition, mark);
+        pending.markedIn.put(partition, sinceNanos);
         return pending;
     }
 
@@ -55,10 +60,16 @@ final class PendingBundle {
                 pending.lanes.put(member, logsBefore.getOrDefault(Lanes.logOf(member), Mark.START));
             } else {
                 pending.mark(member, marks.get(member));
+                pending.markedIn.put(member, sinceNanos);
             }
         }
         pending.reads.addAll(bundle.inputs().byPartition().keySet());
-        pending.missingInputs.putAll(bundle.inputs().byPartition());
+        bundle.inputs().byPartition().forEach((partition, read) -> {
+            if (pending.marks.getOrDefault(partition, Mark.START).offset() < read.offset()) {
+                pending.missingInputs.put(partition, read);
+                pending.readIn.put(partition, sinceNanos);
+            }
+        });
         pending.hasCommits = true;
         pending.stuck = bundle.stuck();
         return pending;
@@ -84,6 +95,11 @@ final class PendingBundle {
         return missing.isEmpty() && missingInputs.isEmpty();
     }
 
+    /** Only a later round's mark is sure to lie above what was read, since a round marks before it lists the inputs. */
+    boolean wasReadBefore(PartitionId partition, @Nullable Long round) {
+        return round != null && round - readIn.getOrDefault(partition, round) > 0;
+    }
+
     void forget(Set<PartitionId> gone) {
         Stream.of(members, marks.keySet(), unmarked, missing, missingInputs.keySet())
                 .forEach(set -> set.removeAll(gone));
@@ -102,7 +118,9 @@ final class PendingBundle {
     private void absorb(PendingBundle later) {
         later.marks.forEach((partition, mark) -> {
             mark(partition, mark);
-            missingInputs.remove(partition);
+            if (wasReadBefore(partition, later.markedIn.get(partition))) {
+                missingInputs.remove(partition);
+            }
             if (!later.missing.contains(partition)) {
                 missing.remove(partition);
             }
@@ -110,6 +128,8 @@ final class PendingBundle {
         later.unmarked.forEach(partition -> mark(partition, null));
         later.lanes.forEach(lanes::putIfAbsent);
         later.missingInputs.forEach((partition, read) -> missingInputs.merge(partition, read, Bundle::further));
+        markedIn.putAll(later.markedIn);
+        later.readIn.forEach((partition, round) -> readIn.merge(partition, round, Math::max));
         members.addAll(later.members);
         reads.addAll(later.reads);
         hasCommits |= later.hasCommits;

@@ -67,6 +67,10 @@ final class PendingPoints {
         return Map.copyOf(logs);
     }
 
+    boolean isEmpty() {
+        return points.isEmpty() && deferred.isEmpty();
+    }
+
     void add(PointDelta delta, long nowAskedAtNanos) {
         long sinceNanos = askedAtNanos;
         askedAtNanos = nowAskedAtNanos;
@@ -144,17 +148,19 @@ final class PendingPoints {
         targets.forEach(
                 target -> offsets.merge(target.partition(), target.position().offset(), Math::max));
         Map<PartitionId, Mark> settled = new HashMap<>();
+        Map<PartitionId, Long> settledBy = new HashMap<>();
         List<PendingBundle> newestFirst = all();
         Collections.reverse(newestFirst);
         for (PendingBundle bundle : newestFirst) {
             bundle.missingInputs
                     .entrySet()
-                    .removeIf(input -> settled.containsKey(input.getKey())
+                    .removeIf(input -> bundle.wasReadBefore(input.getKey(), settledBy.get(input.getKey()))
                             || input.getValue().offset() <= offsets.getOrDefault(input.getKey(), -1L));
             bundle.missing.removeIf(partition -> {
                 Mark mark = Objects.requireNonNull(bundle.marks.get(partition));
                 if (targets.contains(new Target(partition, mark.position()))) {
                     settled.merge(partition, mark, Mark::max);
+                    settledBy.merge(partition, Objects.requireNonNull(bundle.markedIn.get(partition)), Math::max);
                 }
                 // A point that has taken in later rounds lists a log twice, and not in their order.
                 Mark arrived = settled.get(partition);

@@ -6,8 +6,10 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls by which recovery points are taken and followed. */
@@ -55,15 +57,32 @@ public interface PointCalls {
      * @param stuck those that have been in flight for too long to wait for
      * @param patienceMs how long a hold should wait here, going by recent commits
      * @param busy whether a commit is in flight that a hold would wait for
+     * @param inFlightMs for how long the oldest commit has been in flight
      */
-    record Commits(Marks marks, @Nullable List<Commit> completed, List<Commit> stuck, long patienceMs, boolean busy) {}
+    record Commits(
+            Marks marks,
+            @Nullable List<Commit> completed,
+            List<Commit> stuck,
+            long patienceMs,
+            boolean busy,
+            long inFlightMs) {}
 
     /**
      * @param log the partition of the transaction log that it is in
      * @param nextProducerId in the record that completes it; another only if the commit used up the last epoch
      * @param partitions by topic
      */
-    record Commit(int log, long producerId, long nextProducerId, Map<String, List<Integer>> partitions) {}
+    record Commit(int log, long producerId, long nextProducerId, Map<String, List<Integer>> partitions) {
+        Commit withoutPartitions() {
+            return new Commit(log, producerId, nextProducerId, Map.of());
+        }
+
+        Stream<PartitionId> partitionsIn(Layout layout) {
+            return partitions.entrySet().stream()
+                    .flatMap(topic -> topic.getValue().stream().map(index -> layout.find(topic.getKey(), index)))
+                    .filter(Objects::nonNull);
+        }
+    }
 
     record ReleaseCommits(UUID round) implements Call<Released> {}
 
@@ -89,6 +108,20 @@ public interface PointCalls {
             return new Input(log, producerId, topic, partition, otherOffset);
         }
     }
+
+    /** From the standby's driver to the writer's, to tell the point's age. Nobody is held. */
+    record ReadLogEnds(String link, UUID linkId, int generation) implements Call<LogEnds> {}
+
+    /** @param inFlightMs for how long the oldest commit that is not in these transaction logs has been in flight */
+    record LogEnds(Marks marks, long inFlightMs) {}
+
+    /**
+     * To a leader on the standby: reads on from each mark, leaving out the partitions that it does not lead. The epochs
+     * are the last of the writer's that may be read.
+     */
+    record ReadStretches(String link, List<Led> partitions) implements Call<Stretches> {}
+
+    record Stretches(List<Stretch> stretches) {}
 
     /** To a leader on the standby: returns once all these are replicated, or after a short wait. */
     record AwaitMarks(String link, List<Target> targets) implements Call<Reached> {}

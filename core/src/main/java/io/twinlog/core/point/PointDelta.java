@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param gone partitions that were asked about, and no longer exist on the writer
  * @param heldMs how long the coordinators held commits for it
  * @param stagesMs how long each step of the round took
+ * @param epochs the leader epochs of the marked partitions, where a mark has an older one; null if some broker of the
+ *     writer is too old for the standby to find points by itself
  */
 public record PointDelta(
         Marks required,
@@ -25,13 +27,14 @@ public record PointDelta(
         boolean whole,
         Set<PartitionId> gone,
         long heldMs,
-        @Nullable Map<String, Long> stagesMs) {
+        @Nullable Map<String, Long> stagesMs,
+        @Nullable Marks epochs) {
     /** Nothing has happened. The controller was not asked, so this proves nothing about stuck commits. */
     static final PointDelta IDLE = new PointDelta(Marks.NONE, Marks.NONE, List.of(), false, Set.of(), 0);
 
     PointDelta(
             Marks required, Marks optional, List<Bundle> bundles, boolean whole, Set<PartitionId> gone, long heldMs) {
-        this(required, optional, bundles, whole, gone, heldMs, null);
+        this(required, optional, bundles, whole, gone, heldMs, null, null);
     }
 
     static PointDelta whole(Marks marks) {

@@ -7,21 +7,25 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.PointCalls.TakePoint;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The standby's driver's part in one generation of one link: asks for points, and keeps them. Runs on the loop. */
+/**
+ * The standby's driver's part in one generation of one link: has the {@link PointFinder} move the point on, and asks the
+ * writer for a round whenever that cannot. Runs on the loop.
+ */
 public final class PointFollower {
     static final Duration INTERVAL = Duration.ofMillis(200);
 
@@ -35,14 +39,14 @@ public final class PointFollower {
     private static final Duration LEAST_ROUND_LIMIT = Duration.ofSeconds(3);
 
     private static final Duration MOST_ROUND_LIMIT = Duration.ofSeconds(40);
-    private static final Duration MOST_REST = Duration.ofSeconds(8);
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(25);
+
+    /** For more partitions than this, marking all is cheaper than naming them. */
+    private static final int MOST_NAMED = 1000;
 
     private static final Duration MOST_RETRY = Duration.ofSeconds(2);
     private static final Duration FIRST_POINT_RETRY = Duration.ofMillis(50);
     private static final Duration ADOPTION_LIMIT = Duration.ofSeconds(3);
-
-    /** Commits run free for this many times as long as they were held, up to the longest rest. */
-    private static final int FREE_PER_HELD = 4;
 
     /**
      * @param age of the oldest commit that a failover would not keep, at most; null if that is not known
@@ -61,31 +65,42 @@ public final class PointFollower {
             @Nullable String lastError) {}
 
     private final Standby standby;
-    private final PointKeeper keeper;
+    private final PointFinder finder;
+    private final AgeGauge gauge;
+    private final RoundSchedule schedule;
     private final CompletableFuture<Done> firstPoint = new CompletableFuture<>();
+    private PointKeeper keeper;
     private boolean hasBase;
+    /** Whether the writer's rounds say what the finder needs. */
+    private boolean writerClears = true;
+
     private long refreshedAtNanos;
     private long sweptAtNanos;
     private Duration lastRound = Duration.ZERO;
-    private long heldMs;
     private Map<String, Long> stagesMs = Map.of();
     private @Nullable String lastError;
 
     public PointFollower(Standby standby, int generation) {
         this.standby = standby;
+        long now = standby.loop().nanos();
         boolean resume = standby.stored().generation() == generation;
-        this.keeper = new PointKeeper(standby, resume, () -> firstPoint.complete(Done.DONE));
-        this.refreshedAtNanos = standby.loop().nanos();
-        this.sweptAtNanos = refreshedAtNanos;
+        this.gauge = new AgeGauge(standby);
+        this.finder = new PointFinder(standby, gauge);
+        this.schedule = new RoundSchedule(standby, finder, gauge);
+        this.keeper = new PointKeeper(standby, resume, now, () -> firstPoint.complete(Done.DONE));
+        this.refreshedAtNanos = now - REFRESH.toNanos();
+        this.sweptAtNanos = now;
         if (resume) {
             hasBase = true;
             firstPoint.complete(Done.DONE);
         }
     }
 
-    /** Asks for points until {@link Standby#link()} is null. */
+    /** Follows the points until {@link Standby#link()} is null. */
     public void start() {
         ask();
+        finder.run();
+        gauge.run();
     }
 
     /** Completes once a point of this generation is stored, and fails if a topic has yet to join it. */
@@ -110,7 +125,8 @@ public final class PointFollower {
         });
         CompletableFuture<Done> adopted = new CompletableFuture<>();
         // A keeper of its own, since a repeated call may be older than the points that are pending.
-        PointKeeper finalKeeper = new PointKeeper(standby, false, () -> adopted.complete(Done.DONE));
+        PointKeeper finalKeeper =
+                new PointKeeper(standby, false, standby.loop().nanos(), () -> adopted.complete(Done.DONE));
         finalKeeper.add(PointDelta.whole(new Marks(marks)), standby.loop().nanos());
         standby.loop().schedule(ADOPTION_LIMIT, () -> {
             finalKeeper.close();
@@ -121,16 +137,36 @@ public final class PointFollower {
     }
 
     public Progress progress() {
-        PointKeeper.Freshness stored = keeper.stored();
+        PointKeeper.Freshness stored = freshness();
         long now = standby.loop().nanos();
+        Map<String, Long> stages = new LinkedHashMap<>(finder.stagesMs());
+        // What an old round left behind, the finder has since kept.
+        boolean recent = schedule.sinceRound().compareTo(SWEEP) < 0;
+        boolean behind = stored == null || now - stored.allNanos() > REFRESH.toNanos();
+        stages.putAll(recent ? stagesMs : Map.of());
         return new Progress(
                 stored == null ? null : Duration.ofNanos(now - stored.allNanos()),
                 stored == null ? null : Duration.ofNanos(now - stored.restNanos()),
-                heldMs,
-                stagesMs,
-                obstacles(),
-                keeper.pending().heldBack(),
-                lastError == null ? keeper.lastError() : lastError);
+                recent ? schedule.heldMs() : 0,
+                stages,
+                behind ? obstacles() : List.of(),
+                behind ? keeper.pending().heldBack() : Set.of(),
+                error());
+    }
+
+    private PointKeeper.@Nullable Freshness freshness() {
+        PointKeeper.Freshness ofRounds = keeper.stored();
+        if (ofRounds != null) {
+            gauge.note(ofRounds);
+        }
+        return gauge.freshness();
+    }
+
+    private @Nullable String error() {
+        return Stream.of(lastError, writerClears ? gauge.lastError() : null, keeper.lastError(), finder.lastError())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private List<String> obstacles() {
@@ -139,8 +175,7 @@ public final class PointFollower {
         return Stream.of(
                         missing.isEmpty() ? null : "the standby has yet to replicate " + describe(missing),
                         unmarked.isEmpty() ? null : "commits to " + describe(unmarked) + " are stuck on the writer",
-                        lastError,
-                        keeper.lastError())
+                        error())
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -158,20 +193,18 @@ public final class PointFollower {
         if (link == null) {
             return;
         }
-        if (link.spec().paused()) {
-            standby.loop().schedule(INTERVAL, this::ask);
+        long now = standby.loop().nanos();
+        freshness();
+        boolean finding = writerClears && standby.isUpToDate();
+        boolean refresh = hasBase && now - refreshedAtNanos >= REFRESH.toNanos();
+        boolean needed = !finding || finder.clearances().isEmpty() || schedule.isNeeded();
+        if (link.spec().paused() || schedule.isResting() || !needed) {
+            lastError = needed ? lastError : null;
+            standby.loop().schedule(LOOK_AGAIN, this::ask);
             return;
         }
-        long now = standby.loop().nanos();
-        boolean sweep = now - sweptAtNanos >= SWEEP.toNanos();
-        boolean refresh = hasBase && now - refreshedAtNanos >= REFRESH.toNanos();
-        TakePoint call = new TakePoint(
-                link.name(),
-                link.spec().id(),
-                link.generation(),
-                hasBase ? new Marks(keeper.pending().logs()) : null,
-                refresh ? stale() : Set.of(),
-                sweep);
+        rebase(link);
+        TakePoint call = request(link, finding, refresh);
         standby.network()
                 .call(
                         Address.peer(link.spec()),
@@ -182,9 +215,7 @@ public final class PointFollower {
                             lastError = failure == null ? null : Futures.message(failure);
                             lastRound = Duration.ofNanos(standby.loop().nanos() - now);
                             if (failure == null) {
-                                sweptAtNanos = sweep ? now : sweptAtNanos;
-                                refreshedAtNanos = refresh ? now : refreshedAtNanos;
-                                take(delta, now);
+                                take(call, refresh, delta, now);
                             } else {
                                 // It may have held commits for as long as it took.
                                 standby.loop()
@@ -196,15 +227,53 @@ public final class PointFollower {
                         standby.loop());
     }
 
-    private void take(PointDelta delta, long askedAtNanos) {
-        // One long hold is a hiccup, after which the next point is all the more urgent.
-        long steadyHeldMs = Math.min(heldMs, delta.heldMs());
-        heldMs = delta.heldMs();
-        stagesMs = Objects.requireNonNullElse(delta.stagesMs(), Map.of());
-        long dueNanos = askedAtNanos + INTERVAL.toNanos() - standby.loop().nanos();
-        long restNanos = Math.min(MOST_REST.toNanos(), TimeUnit.MILLISECONDS.toNanos(FREE_PER_HELD * steadyHeldMs));
-        standby.loop().schedule(Duration.ofNanos(Math.max(dueNanos, restNanos)), this::ask);
+    private TakePoint request(Link link, boolean finding, boolean refresh) {
+        Set<PartitionId> also = refresh ? stale() : new HashSet<>();
+        boolean sweep = !finding && standby.loop().nanos() - sweptAtNanos >= SWEEP.toNanos();
+        if (finding && firstPoint.isDone()) {
+            Set<PartitionId> unread = refresh ? finder.unreadable() : finder.barred();
+            // A new coordinator voids every clearance. Only partitions that are named can be found to be gone.
+            sweep = refresh
+                    && (unread.stream().anyMatch(partition -> Layout.isLog(partition, Shadow.TRANSACTIONS))
+                            || (unread.size() > MOST_NAMED && sweptAtNanos != refreshedAtNanos));
+            also.addAll(sweep ? Set.of() : unread);
+        }
+        return new TakePoint(
+                link.name(),
+                link.spec().id(),
+                link.generation(),
+                hasBase ? new Marks(keeper.pending().logs()) : null,
+                also,
+                sweep);
+    }
+
+    /** The finder has moved the point since the last round, so the next builds on what is stored. */
+    private void rebase(Link link) {
+        Duration pause = schedule.sinceRound();
+        if (firstPoint.isDone()
+                && standby.stored().generation() == link.generation()
+                && pause.compareTo(keeper.isDone() ? REFRESH : SWEEP) > 0) {
+            PointKeeper.Freshness known = freshness();
+            keeper.close();
+            keeper = new PointKeeper(
+                    standby, true, known == null ? standby.loop().nanos() : known.allNanos(), () -> {});
+        }
+    }
+
+    private void take(TakePoint call, boolean refresh, PointDelta delta, long askedAtNanos) {
+        sweptAtNanos = call.sweep() ? askedAtNanos : sweptAtNanos;
+        refreshedAtNanos = refresh ? askedAtNanos : refreshedAtNanos;
+        if (refresh && !call.sweep()) {
+            schedule.setGone(delta.gone());
+        }
+        schedule.taken(delta.heldMs());
+        standby.loop().schedule(INTERVAL.minusNanos(standby.loop().nanos() - askedAtNanos), this::ask);
+        if (!delta.provesNothing()) {
+            stagesMs = Objects.requireNonNullElse(delta.stagesMs(), Map.of());
+            writerClears = delta.epochs() != null;
+        }
         hasBase = true;
+        finder.clearances().add(delta);
         keeper.add(delta, askedAtNanos);
     }
 

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Watches the standby replicate up to the points that it is given, and stores what becomes usable. */
 final class PointKeeper {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
-    private static final Duration STORE_LIMIT = Duration.ofSeconds(10);
+
+    /** Storing twice does no harm, so a lost call is not waited out for long. The limit grows while calls fail. */
+    static final Duration STORE_LIMIT = Duration.ofSeconds(2);
+
+    private static final int MOST_STORE_LIMITS = 5;
     private static final Duration FIRST_RETRY = Duration.ofMillis(5);
     private static final Duration LAST_RETRY = Duration.ofMillis(160);
 
@@ -48,13 +52,17 @@ final class PointKeeper {
     private boolean saving;
     private boolean scheduled;
     private boolean closed;
+    private int storeLimits = 1;
     private Duration retry = FIRST_RETRY;
     private @Nullable Long aheadAtNanos;
     private @Nullable Freshness stored;
     private @Nullable String lastError;
 
-    /** @param resume whether the points build on the one that is stored */
-    PointKeeper(Standby standby, boolean resume, Runnable onStored) {
+    /**
+     * @param resume whether the points build on the one that is stored
+     * @param sinceNanos the commits that it lacks completed after this time
+     */
+    PointKeeper(Standby standby, boolean resume, long sinceNanos, Runnable onStored) {
         this.standby = standby;
         this.onStored = onStored;
         this.hasPoint = resume;
@@ -67,7 +75,7 @@ final class PointKeeper {
                                 partition, Layout.isLog(partition) ? point.markOfAllLanes(partition) : mark));
             }
         }
-        this.pending = new PendingPoints(logs(usable), standby.loop().nanos());
+        this.pending = new PendingPoints(logs(usable), sinceNanos);
     }
 
     void add(PointDelta delta, long askedAtNanos) {
@@ -79,6 +87,11 @@ final class PointKeeper {
 
     PendingPoints pending() {
         return pending;
+    }
+
+    /** Whether all that it was given is stored. */
+    boolean isDone() {
+        return pending.isEmpty() && !dirty && !saving;
     }
 
     boolean hasMark(PartitionId partition) {
@@ -192,7 +205,10 @@ final class PointKeeper {
         saving = true;
         dirty = false;
         standby.network()
-                .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, changes), STORE_LIMIT)
+                .call(
+                        Address.CONTROLLER,
+                        new Store.CommitLink(link.at(), link, changes),
+                        STORE_LIMIT.multipliedBy(storeLimits))
                 .whenCompleteAsync(
                         (committed, failure) -> {
                             lastError =
@@ -213,6 +229,7 @@ final class PointKeeper {
             markStored(freshness);
         }
         dirty |= !applied;
+        storeLimits = applied ? 1 : Math.min(storeLimits + 1, MOST_STORE_LIMITS);
         standby.loop().schedule(applied ? Duration.ZERO : FIRST_RETRY.multipliedBy(4), () -> {
             saving = false;
             save();

@@ -11,6 +11,7 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.PointCalls.HoldCommits;
 import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.ListInputs;
+import io.twinlog.core.point.PointCalls.LogEnds;
 import io.twinlog.core.point.PointCalls.NoteMarks;
 import io.twinlog.core.point.PointCalls.ReleaseCommits;
 import io.twinlog.core.point.PointCalls.Released;
@@ -19,6 +20,7 @@ import io.twinlog.core.point.PointCalls.TakePoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Round {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
-    private static final Duration OPTIONAL_LIMIT = Duration.ofMillis(250);
+    private static final Duration OPTIONAL_LIMIT = Duration.ofMillis(750);
     private static final Duration REACH_LIMIT = Duration.ofSeconds(1);
 
     /** The writer's cluster, as its driver sees it. */
@@ -60,6 +62,9 @@ public final class Round {
         long nanos();
 
         Layout layout();
+
+        /** Whether every coordinator holds each commit of offsets, whichever link it is of. */
+        boolean isUpToDate();
 
         /** A layout that reflects all that the controller had decided when this was called. */
         CompletableFuture<Layout> confirmedLayout();
@@ -97,6 +102,12 @@ public final class Round {
                 .time("sweep", round.noteOptional(ask.sweep() ? round.layout.all() : ask.also()))
                 .thenCompose(noted -> round.stages.time("survey", round.survey()))
                 .thenCompose(surveyed -> round.complete(ask));
+    }
+
+    /** Only the survey. */
+    public static CompletableFuture<LogEnds> logEnds(Writer writer, LinkVersion link, UUID id) {
+        Round round = new Round(writer, link, id, null, false);
+        return round.survey().thenApply(done -> new LogEnds(new Marks(round.found.required), round.found.inFlightMs));
     }
 
     /** A whole point at the end of every log. Markers then wait until the link changes. */
@@ -240,7 +251,25 @@ public final class Round {
         Set<PartitionId> gone = asked.stream()
                 .filter(partition -> now.leader(partition) == null)
                 .collect(Collectors.toSet());
-        return found.delta(now, gone, TimeUnit.NANOSECONDS.toMillis(heldNanos), stages.millis());
+        return found.delta(
+                now,
+                gone,
+                TimeUnit.NANOSECONDS.toMillis(heldNanos),
+                stages.millis(),
+                writer.isUpToDate() ? epochs() : null);
+    }
+
+    /** As they were before any coordinator was asked. */
+    private Marks epochs() {
+        Map<PartitionId, Mark> epochs = new HashMap<>();
+        List.of(found.required, found.optional)
+                .forEach(marks -> marks.forEach((partition, mark) -> {
+                    int epoch = Objects.requireNonNull(layout.leader(partition)).leaderEpoch();
+                    if (epoch != mark.leaderEpoch()) {
+                        epochs.put(partition, new Mark(0, epoch, 0));
+                    }
+                }));
+        return new Marks(epochs);
     }
 
     /** Whether the round is worth nothing without this mark. Without another, only the commits that wrote it wait. */

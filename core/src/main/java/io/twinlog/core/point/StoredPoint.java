@@ -2,14 +2,15 @@ package io.twinlog.core.point;
 
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.store.Json;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,13 +26,21 @@ import org.jspecify.annotations.Nullable;
 public final class StoredPoint {
     public static final String KEY_PREFIX = "point.";
 
-    /** With this many pieces, the next one replaces them all. */
+    /** With this many pieces, the next one takes in the half that has the fewest marks still in force. */
     static final int MAX_PIECES = 64;
 
     /** @param behind every {@link Lanes lane} that the piece's mark of its log does not hold for, with its own mark */
     public record Piece(int generation, Marks marks, Marks behind) {}
 
     private record Contents(int generation, Map<PartitionId, Mark> marks, Map<PartitionId, Mark> behind) {}
+
+    /** The coordinators' logs at one moment. */
+    record LaneMarks(Map<PartitionId, Mark> logs, Map<PartitionId, Mark> behind) {
+        /** Whether a producer's lane has moved beyond a mark. */
+        boolean isPast(PartitionId log, long producerId, Mark mark) {
+            return !mark.reaches(behind.getOrDefault(Lanes.of(log, producerId), logs.getOrDefault(log, Mark.START)));
+        }
+    }
 
     private volatile Contents contents = new Contents(-1, Map.of(), Map.of());
     private Map<String, Piece> pieces = Map.of();
@@ -47,18 +56,17 @@ public final class StoredPoint {
         }
         int generation =
                 present.values().stream().mapToInt(Piece::generation).max().orElse(-1);
-        Map<PartitionId, Mark> behind = behind(ofGeneration(present.values(), generation));
         // Starting afresh when all pieces were replaced drops the marks of deleted topics.
         boolean afresh = generation != generation() || Collections.disjoint(pieces.keySet(), present.keySet());
-        Contents next = new Contents(generation, afresh ? new ConcurrentHashMap<>() : contents.marks(), behind);
-        if (!afresh) {
-            contents = next;
-        }
-        present.forEach((key, piece) -> {
-            if (piece.generation() == generation && (afresh || !pieces.containsKey(key))) {
+        Contents next = afresh ? new Contents(generation, new ConcurrentHashMap<>(), Map.of()) : contents;
+        for (Map.Entry<String, Piece> each : present.entrySet()) {
+            Piece piece = each.getValue();
+            if (piece.generation() == generation && (afresh || !pieces.containsKey(each.getKey()))) {
+                next = new Contents(generation, next.marks(), behind(next, piece));
+                contents = afresh ? contents : next;
                 join(next.marks(), piece.marks().byPartition());
             }
-        });
+        }
         contents = next;
         pieces = present;
     }
@@ -90,6 +98,12 @@ public final class StoredPoint {
         return mark;
     }
 
+    synchronized LaneMarks laneMarks(Collection<PartitionId> logs) {
+        Map<PartitionId, Mark> marks = new HashMap<>();
+        logs.forEach(log -> marks.put(log, contents.marks().getOrDefault(log, Mark.START)));
+        return new LaneMarks(marks, contents.behind());
+    }
+
     synchronized Map<PartitionId, Mark> marks() {
         return Map.copyOf(contents.marks());
     }
@@ -101,13 +115,19 @@ public final class StoredPoint {
         if (piece.generation() > generation()) {
             pieces.keySet().forEach(key -> changes.put(key, ""));
         } else if (piece.generation() == generation() && pieces.size() >= MAX_PIECES) {
-            pieces.keySet().forEach(key -> changes.put(key, ""));
-            Map<PartitionId, Mark> marks = new HashMap<>(contents.marks());
-            join(marks, piece.marks().byPartition());
+            Map<PartitionId, Mark> marks = new HashMap<>(piece.marks().byPartition());
+            for (String key : toMerge(exists)) {
+                changes.put(key, "");
+                join(marks, inForce(key));
+            }
+            // Which lanes are behind can be told only beside the marks of their logs.
+            contents.marks().forEach((partition, mark) -> {
+                if (Layout.isLog(partition)) {
+                    marks.merge(partition, mark, Mark::max);
+                }
+            });
             marks.keySet().removeIf(exists.negate());
-            List<Piece> all = new ArrayList<>(ofGeneration(pieces.values(), generation()));
-            all.add(piece);
-            written = new Piece(piece.generation(), new Marks(marks), new Marks(behind(all)));
+            written = new Piece(piece.generation(), new Marks(marks), new Marks(behind(contents, piece)));
         }
         changes.put(KEY_PREFIX + name, Json.write(written));
         return changes;
@@ -117,25 +137,40 @@ public final class StoredPoint {
         marks.forEach((partition, mark) -> into.merge(partition, mark, Mark::max));
     }
 
-    private static List<Piece> ofGeneration(Collection<Piece> pieces, int generation) {
-        return pieces.stream().filter(piece -> piece.generation() == generation).toList();
+    /** Brokers forget a mark only when all pieces are replaced. Otherwise those of idle partitions stay where they are. */
+    private Collection<String> toMerge(Predicate<PartitionId> exists) {
+        if (!contents.marks().keySet().stream().allMatch(exists)) {
+            return pieces.keySet();
+        }
+        Map<String, Integer> sizes = new TreeMap<>();
+        pieces.keySet().forEach(key -> sizes.put(key, inForce(key).size()));
+        return sizes.keySet().stream()
+                .sorted(Comparator.comparing(sizes::get))
+                .limit(pieces.size() - MAX_PIECES / 2)
+                .toList();
+    }
+
+    private Map<PartitionId, Mark> inForce(String key) {
+        Piece piece = Objects.requireNonNull(pieces.get(key));
+        Map<PartitionId, Mark> marks = new HashMap<>(piece.marks().byPartition());
+        marks.entrySet()
+                .removeIf(each ->
+                        piece.generation() != generation() || !each.getValue().equals(mark(each.getKey())));
+        return marks;
     }
 
     /** Like a partition, a lane has the highest mark that any piece gives it. */
-    private static Map<PartitionId, Mark> behind(List<Piece> pieces) {
-        Set<PartitionId> lanes = new HashSet<>();
-        pieces.forEach(piece -> lanes.addAll(piece.behind().byPartition().keySet()));
+    private static Map<PartitionId, Mark> behind(Contents before, Piece piece) {
+        Map<PartitionId, Mark> listed = piece.behind().byPartition();
+        Set<PartitionId> lanes = new HashSet<>(before.behind().keySet());
+        lanes.addAll(listed.keySet());
         Map<PartitionId, Mark> behind = new HashMap<>();
         for (PartitionId lane : lanes) {
             PartitionId log = Lanes.logOf(lane);
-            Mark ofLog = Mark.START;
-            Mark ofLane = Mark.START;
-            for (Piece piece : pieces) {
-                Mark given = piece.marks().byPartition().getOrDefault(log, Mark.START);
-                ofLog = ofLog.max(given);
-                ofLane = ofLane.max(piece.behind().byPartition().getOrDefault(lane, given));
-            }
-            if (ofLane.isBefore(ofLog)) {
+            Mark had = before.marks().getOrDefault(log, Mark.START);
+            Mark given = piece.marks().byPartition().getOrDefault(log, Mark.START);
+            Mark ofLane = before.behind().getOrDefault(lane, had).max(listed.getOrDefault(lane, given));
+            if (ofLane.isBefore(had.max(given))) {
                 behind.put(lane, ofLane);
             }
         }

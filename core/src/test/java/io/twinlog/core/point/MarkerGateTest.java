@@ -18,7 +18,8 @@ class MarkerGateTest {
     private long nanos;
     private Passage passage = Passage.ALL;
     private boolean replicated = true;
-    private final MarkerGate<String> gate = new MarkerGate<>(() -> nanos, link -> passage, markers -> replicated);
+    private final MarkerGate<String> gate = new MarkerGate<>(
+            () -> nanos, link -> passage, markers -> replicated, (markers, link) -> !markers.equals("other"));
 
     @Test
     void aHoldStopsOnlyNewCommitsOfItsLink() {

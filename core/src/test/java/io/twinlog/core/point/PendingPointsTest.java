@@ -82,6 +82,28 @@ class PendingPointsTest {
         assertThat(pending.takeUsable().marks()).containsKey(DATA);
     }
 
+    @Test
+    void aMarkFromBeforeTheHoldDoesNotStandInForWhatTheSameRoundHadRead() {
+        PartitionId source = new PartitionId(new UUID(4, 4), 0);
+        add(1, new Bundle(WRITTEN, Positions.NONE, true), Map.of());
+        Bundle reader = new Bundle(WRITTEN, new Positions(Map.of(source, new Position(45, -1))), false);
+        pending.add(
+                new PointDelta(
+                        new Marks(Map.of(DATA, new Mark(5, 1, 0), LOG, new Mark(2, 1, 2))),
+                        new Marks(Map.of(source, new Mark(43, 1, 0))),
+                        List.of(reader),
+                        false,
+                        Set.of(),
+                        0),
+                2);
+
+        replicate(target -> target.position().offset() <= 43);
+        assertThat(pending.takeUsable().marks()).doesNotContainKey(DATA);
+
+        replicate(target -> true);
+        assertThat(pending.takeUsable().marks()).containsKey(DATA);
+    }
+
     private void add(int round, Bundle bundle, Map<PartitionId, Mark> marks) {
         Map<PartitionId, Mark> required = new HashMap<>(marks);
         required.put(LOG, new Mark(round, 2, round));

@@ -2,6 +2,7 @@ package io.twinlog.core.point;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.point.Simulation.Weather;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,13 +18,16 @@ class PointSimulationTest {
 
     private static final int SEEDS_TO_FIND_A_FAULT = 2000;
 
-    @Test
-    void keepsEveryTransactionWholeThroughFaultsAndThenCatchesUp() {
+    @ParameterizedTest
+    @EnumSource
+    void keepsEveryTransactionWholeThroughFaultsAndThenCatchesUp(Weather weather) {
         List<String> broken = LongStream.range(0, SEEDS)
                 .parallel()
                 .boxed()
                 .flatMap(seed ->
-                        Simulation.trial(seed, Weakening.NONE).map(promise -> "seed " + seed + ": " + promise).stream())
+                        Simulation.trial(seed, Weakening.NONE, weather)
+                                .map(promise -> "seed " + seed + ": " + promise)
+                                .stream())
                 .toList();
 
         assertThat(broken).isEmpty();
@@ -32,13 +36,13 @@ class PointSimulationTest {
     @ParameterizedTest
     @EnumSource(value = Weakening.class, mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void noticesWhenARuleIsWeakened(Weakening weakening) {
-        Stream<String> broken = LongStream.range(0, SEEDS_TO_FIND_A_FAULT)
-                .boxed()
-                .flatMap(seed -> Simulation.trial(seed, weakening).stream());
+        boolean noticed = LongStream.range(0, SEEDS_TO_FIND_A_FAULT)
+                .parallel()
+                .anyMatch(seed -> Stream.of(Weather.STORMY, Weather.CHANGEABLE)
+                        .flatMap(weather -> Simulation.trial(seed, weakening, weather).stream())
+                        .anyMatch(promise -> !promise.contains("never caught up")));
 
-        assertThat(broken.filter(promise -> !promise.contains("never caught up"))
-                        .findFirst())
-                .isPresent();
+        assertThat(noticed).isTrue();
     }
 
     @Test
@@ -145,6 +149,46 @@ class PointSimulationTest {
 
         assertThat(simulation.run(Duration.ofSeconds(60))).isEmpty();
         assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofSeconds(60));
+    }
+
+    @Test
+    void holdsNobodyWhileTheStandbyFindsThePoints() {
+        Simulation simulation = afterFirstPoint();
+        simulation.writer.mingling = 1;
+        int holds = simulation.writer.holds;
+
+        assertThat(simulation.run(Duration.ofSeconds(25))).isEmpty();
+
+        assertThat(simulation.writer.holds).isEqualTo(holds);
+        assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
+    void stopsHoldingSoonAfterEveryLeaderHasChanged() {
+        Simulation simulation = afterFirstPoint();
+        simulation.writer.all.forEach(log -> simulation.writer.elect(log, false));
+        assertThat(simulation.run(Duration.ofSeconds(4))).isEmpty();
+        int holds = simulation.writer.holds;
+
+        assertThat(simulation.run(Duration.ofSeconds(15))).isEmpty();
+
+        assertThat(simulation.writer.holds).isEqualTo(holds);
+    }
+
+    @Test
+    void undoesAKnotOfCommitsWhoseMarkersCross() {
+        Simulation simulation = afterFirstPoint();
+        simulation.writer.mingling = 1;
+        simulation.writer.addProducers(200);
+        simulation.writer.outputs.forEach(log -> log.writeMs = 100);
+        int holds = simulation.writer.holds;
+
+        for (int turn = 0; turn < 20; turn++) {
+            assertThat(simulation.run(Duration.ofMillis(300))).isEmpty();
+            assertThat(simulation.standby.pointAge()).isLessThan(Duration.ofMillis(1500));
+        }
+
+        assertThat(simulation.writer.holds).isGreaterThan(holds);
     }
 
     @Test

@@ -76,7 +76,7 @@ final class SimCoordinator {
     void send(SimTransaction transaction) {
         Set<SimLog> unmarked = new HashSet<>(transaction.partitions);
         for (SimLog partition : transaction.partitions) {
-            partition.write(transaction.commit ? Kind.COMMIT : Kind.ABORT, transaction, this::isCurrent, () -> {
+            mark(partition, transaction, () -> {
                 unmarked.remove(partition);
                 if (unmarked.isEmpty()) {
                     log.write(Kind.COMPLETED, transaction, this::isCurrent, () -> {
@@ -86,6 +86,15 @@ final class SimCoordinator {
                 }
             });
         }
+    }
+
+    /** Now and then the answer is lost, and the marker is written again. */
+    private void mark(SimLog partition, SimTransaction transaction, Runnable acknowledged) {
+        partition.write(
+                transaction.commit ? Kind.COMMIT : Kind.ABORT,
+                transaction,
+                this::isCurrent,
+                writer.clock.fault(0.003) ? () -> mark(partition, transaction, acknowledged) : acknowledged);
     }
 
     static Commit describe(SimTransaction transaction, SimLog log) {
@@ -102,28 +111,34 @@ final class SimCoordinator {
     /** The real search, over this log's records. */
     @Nullable
     List<Commit> completedBetween(long since, long until) {
-        return CompletedCommits.between(
-                new CompletedCommits.Log() {
-                    @Override
-                    public long startOffset() {
-                        return 0;
-                    }
+        List<CompletedCommits.Completed> found = CompletedCommits.between(records(log, log.entries), since, until);
+        return found == null || (since < until && writer.clock.fault(0.005))
+                ? null
+                : found.stream().map(CompletedCommits.Completed::commit).toList();
+    }
 
-                    @Override
-                    public boolean read(long from, long to, CompletedCommits reader) {
-                        for (int offset = (int) from; offset < to; offset++) {
-                            SimLog.Entry entry = log.entries.get(offset);
-                            SimTransaction transaction = entry.transaction;
-                            if (transaction.commit && entry.kind == Kind.PREPARED) {
-                                reader.prepared(transaction.id(), describe(transaction, log));
-                            } else if (transaction.commit) {
-                                reader.completed(offset, transaction.id(), transaction.producer);
-                            }
-                        }
-                        return !writer.clock.fault(0.005);
+    /** @param entries of the writer's log, or of its copy */
+    static CompletedCommits.Log records(SimLog log, List<SimLog.Entry> entries) {
+        return new CompletedCommits.Log() {
+            @Override
+            public long startOffset() {
+                return 0;
+            }
+
+            @Override
+            public boolean read(long from, long to, CompletedCommits reader) {
+                for (int offset = (int) from; offset < to; offset++) {
+                    SimLog.Entry entry = entries.get(offset);
+                    SimTransaction transaction = entry.transaction;
+                    reader.found(offset);
+                    if (transaction.commit && entry.kind == Kind.PREPARED) {
+                        reader.prepared(transaction.id(), describe(transaction, log), 0);
+                    } else if (transaction.commit) {
+                        reader.completed(offset, transaction.id(), transaction.producer);
                     }
-                },
-                since,
-                until);
+                }
+                return true;
+            }
+        };
     }
 }

@@ -41,6 +41,11 @@ record SimLayout(List<SimLog> partitions, Map<PartitionId, Leader> leaders) impl
     }
 
     @Override
+    public boolean isLinked(String topic) {
+        return partitions.stream().anyMatch(log -> log.topic.equals(topic) && !Layout.isLog(log.id));
+    }
+
+    @Override
     public String describe(PartitionId partition) {
         return partition.toString();
     }

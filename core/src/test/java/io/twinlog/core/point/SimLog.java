@@ -140,7 +140,10 @@ final class SimLog {
             common--;
         }
         truncateCopy(common);
-        while (copy.size() < highWatermark) {
+        int end = common < highWatermark && clock.fault(0.3)
+                ? clock.random.nextInt(common, highWatermark)
+                : highWatermark;
+        while (copy.size() < end) {
             Entry entry = entries.get(copy.size());
             int first = entry.kind == Kind.COMMIT ? firstOpenOffset(entry.transaction.producer) : -1;
             copy.add(entry);
@@ -153,6 +156,20 @@ final class SimLog {
     void truncateCopy(int end) {
         copy.subList(end, copy.size()).clear();
         trail.truncatedTo(end);
+    }
+
+    /** Where the first transaction begins that has no marker among these records. */
+    static int openFrom(List<Entry> records) {
+        Map<Integer, Integer> open = new HashMap<>();
+        for (int offset = 0; offset < records.size(); offset++) {
+            Entry entry = records.get(offset);
+            if (entry.kind == Kind.DATA) {
+                open.putIfAbsent(entry.transaction.producer, offset);
+            } else {
+                open.remove(entry.transaction.producer);
+            }
+        }
+        return open.values().stream().min(Integer::compare).orElse(records.size());
     }
 
     private int firstOpenOffset(int producer) {

@@ -44,7 +44,7 @@ final class SimStandby {
 
     final Map<String, String> attachments = new TreeMap<>();
     /** What a failover would use now. */
-    final StoredPoint durable = new StoredPoint();
+    StoredPoint durable = new StoredPoint();
 
     int commits;
     private final SimClock clock;
@@ -93,9 +93,20 @@ final class SimStandby {
                     .boxed()
                     .toList());
         }
+        if (call instanceof PointCalls.ReadStretches read) {
+            return new PointCalls.Stretches(read.partitions().stream()
+                    .map(led -> StretchReader.read(
+                            new SimCopy(writer.log(led.partition()), writer.weakening),
+                            writer.weakening == Weakening.ELECTIONS_CROSSED
+                                    ? new PointCalls.Led(led.partition(), Integer.MAX_VALUE, led.since())
+                                    : led))
+                    .toList());
+        }
         commits++;
         attachments.putAll(((Store.CommitLink) call).attachments());
         attachments.values().removeIf(String::isEmpty);
+        // Read anew, as by a broker that has restarted, so that a piece that was dropped too soon is missed.
+        durable = commits % 16 == 0 ? new StoredPoint() : durable;
         apply(attachments, durable);
         return new Store.Committed(true, LINK);
     }
@@ -114,6 +125,9 @@ final class SimStandby {
 
         @Override
         public <R> CompletableFuture<R> call(Address to, Call<R> call, Duration timeout) {
+            if (call instanceof PointCalls.ReadLogEnds) {
+                return clock.call(ONE_WAY_MS, timeout, writer::logEnds);
+            }
             return call instanceof TakePoint take
                     ? clock.call(ONE_WAY_MS, timeout, () -> writer.take(take))
                     : clock.call(0, timeout, () -> CompletableFuture.completedFuture(serve(call)));
@@ -142,6 +156,11 @@ final class SimStandby {
         @Override
         public StoredPoint stored() {
             return seen;
+        }
+
+        @Override
+        public boolean isUpToDate() {
+            return true;
         }
 
         @Override

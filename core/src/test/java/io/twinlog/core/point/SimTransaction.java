@@ -1,5 +1,6 @@
 package io.twinlog.core.point;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -31,6 +32,14 @@ final class SimTransaction {
         this.partitions = partitions;
         this.reads = reads;
         this.inputs = inputs;
+    }
+
+    List<PointCalls.Input> committedOffsets() {
+        return inputs.entrySet().stream()
+                .map(read -> new PointCalls.Input(
+                        0, producer, read.getKey().topic, read.getKey().id.index(), read.getValue()))
+                .sorted(Comparator.comparing(PointCalls.Input::topic))
+                .toList();
     }
 
     String id() {

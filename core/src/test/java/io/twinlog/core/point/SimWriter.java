@@ -11,7 +11,6 @@ import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.PointCalls.Commit;
 import io.twinlog.core.point.PointCalls.Commits;
 import io.twinlog.core.point.PointCalls.HoldCommits;
-import io.twinlog.core.point.PointCalls.Input;
 import io.twinlog.core.point.PointCalls.Inputs;
 import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.PointCalls.ListInputs;
@@ -60,6 +59,9 @@ final class SimWriter {
     /** How often a transaction reads or writes another application's partitions. */
     double mingling;
 
+    /** If not, every point is a round's. */
+    boolean upToDate = true;
+
     int holds;
 
     private final List<MarkerGate<SimTransaction>> gates = new ArrayList<>();
@@ -74,13 +76,15 @@ final class SimWriter {
         outputs = topic("output", new UUID(0, 1), 3 * APPLICATIONS);
         input = topic("input", new UUID(0, 2), 1).get(0);
         bystander = topic("bystander", new UUID(0, 3), 1).get(0);
-        offsets = topic("offsets", Shadow.OFFSETS.pointId(), 1).get(0);
+        offsets =
+                topic(Shadow.OFFSETS.sourceTopic(), Shadow.OFFSETS.pointId(), 1).get(0);
         transactionLogs = topic("transactions", Shadow.TRANSACTIONS.pointId(), 2);
         IntStream.range(0, BROKERS)
                 .forEach(broker -> gates.add(new MarkerGate<>(
                         clock::nanos,
                         link -> MarkerGate.Passage.ALL,
-                        transaction -> transactionLog(transaction).isSettled())));
+                        transaction -> transactionLog(transaction).isSettled(),
+                        (transaction, link) -> true)));
         transactionLogs.forEach(log -> coordinators.put(log, new SimCoordinator(this, log, gates.get(log.leader))));
         driversLayout = currentLayout();
         clock.repeatWithin(600, () -> driversLayout = currentLayout());
@@ -139,38 +143,46 @@ final class SimWriter {
     }
 
     CompletableFuture<PointDelta> take(TakePoint call) {
+        return Round.take(driver(), LINK, clock.uuid(), call);
+    }
+
+    CompletableFuture<PointCalls.LogEnds> logEnds() {
+        return Round.logEnds(driver(), LINK, clock.uuid());
+    }
+
+    private Round.Writer driver() {
         SimLayout known = driversLayout;
-        return Round.take(
-                new Round.Writer() {
+        return new Round.Writer() {
+            @Override
+            public Network network() {
+                return new Network() {
                     @Override
-                    public Network network() {
-                        return new Network() {
-                            @Override
-                            public <R> CompletableFuture<R> call(Address to, Call<R> local, Duration timeout) {
-                                return clock.call(0, timeout, () -> serve(((Address.Broker) to).id(), local));
-                            }
-                        };
+                    public <R> CompletableFuture<R> call(Address to, Call<R> local, Duration timeout) {
+                        return clock.call(0, timeout, () -> serve(((Address.Broker) to).id(), local));
                     }
+                };
+            }
 
-                    @Override
-                    public long nanos() {
-                        return clock.nanos();
-                    }
+            @Override
+            public long nanos() {
+                return clock.nanos();
+            }
 
-                    @Override
-                    public Layout layout() {
-                        return known;
-                    }
+            @Override
+            public Layout layout() {
+                return known;
+            }
 
-                    @Override
-                    public CompletableFuture<Layout> confirmedLayout() {
-                        return clock.call(
-                                0, Duration.ofSeconds(2), () -> CompletableFuture.completedFuture(confirmed(known)));
-                    }
-                },
-                LINK,
-                clock.uuid(),
-                call);
+            @Override
+            public boolean isUpToDate() {
+                return upToDate;
+            }
+
+            @Override
+            public CompletableFuture<Layout> confirmedLayout() {
+                return clock.call(0, Duration.ofSeconds(2), () -> CompletableFuture.completedFuture(confirmed(known)));
+            }
+        };
     }
 
     private List<SimLog> topic(String name, UUID id, int partitions) {
@@ -194,14 +206,17 @@ final class SimWriter {
             partitions.add(offsets);
         }
         SimLog source = clock.any(clock.random.nextDouble() < mingling ? outputs : outputsOf(application(producer)));
+        // A consumer that has read a committed record need not have got as far as its marker.
+        boolean midway = consumes && clock.random.nextBoolean();
+        int position = midway ? SimLog.openFrom(source.entries.subList(0, source.highWatermark)) : source.highWatermark;
         List<SimTransaction> reads = !consumes
                 ? List.of()
-                : source.entries.subList(Math.max(0, source.highWatermark - 4), source.highWatermark).stream()
-                        .filter(entry -> entry.kind == Kind.COMMIT)
+                : source.entries.subList(Math.max(0, position - 4), position).stream()
+                        .filter(entry -> entry.kind == Kind.COMMIT
+                                || (midway && entry.kind == Kind.DATA && entry.transaction.commit))
                         .map(entry -> entry.transaction)
                         .toList();
-        Map<SimLog, Integer> inputs =
-                consumes ? Map.of(input, input.highWatermark, source, source.highWatermark) : Map.of();
+        Map<SimLog, Integer> inputs = consumes ? Map.of(input, input.highWatermark, source, position) : Map.of();
         SimTransaction transaction =
                 new SimTransaction(producer, clock.random.nextInt(7) > 0, partitions, reads, inputs);
         active.put(producer, transaction);
@@ -315,7 +330,8 @@ final class SimWriter {
                         .map(each -> SimCoordinator.describe(each, transactionLog(each)))
                         .toList(),
                 gate.patience().toMillis(),
-                busy);
+                busy,
+                gate.inFlightMs(LINK.id()));
     }
 
     private Marks marks(List<Led> partitions) {
@@ -343,13 +359,7 @@ final class SimWriter {
         }
         return new Inputs(offsets.entries.subList(from, offsets.highWatermark).stream()
                 .filter(entry -> entry.kind == Kind.DATA && weakening != Weakening.INPUTS_IGNORED)
-                .flatMap(entry -> entry.transaction.inputs.entrySet().stream()
-                        .map(read -> new Input(
-                                0,
-                                entry.transaction.producer,
-                                read.getKey().topic,
-                                read.getKey().id.index(),
-                                read.getValue())))
+                .flatMap(entry -> entry.transaction.committedOffsets().stream())
                 .toList());
     }
 }

@@ -32,14 +32,33 @@ final class Simulation {
         standby = new SimStandby(clock, writer);
     }
 
+    /** How a trial's points come about. */
+    enum Weather {
+        /** Elections follow each other so closely that most points need a round. */
+        STORMY(500),
+        /** The standby finds most points by itself. */
+        CHANGEABLE(4000),
+        /** The writer is of the release that only took rounds. */
+        OLD_WRITER(500);
+
+        final int faultWithinMs;
+
+        Weather(int faultWithinMs) {
+            this.faultWithinMs = faultWithinMs;
+        }
+    }
+
     /** Runs with faults, then without; returns the first promise that was broken. */
-    static Optional<String> trial(long seed, Weakening weakening) {
+    static Optional<String> trial(long seed, Weakening weakening, Weather weather) {
         Simulation simulation = new Simulation(seed, weakening);
+        simulation.writer.upToDate = weather != Weather.OLD_WRITER;
         SimClock clock = simulation.clock;
-        boolean unclean = weakening == Weakening.COVER_BY_OFFSET || (weakening == Weakening.NONE && seed % 2 == 1);
+        boolean unclean = weakening == Weakening.COVER_BY_OFFSET
+                || weakening == Weakening.ELECTIONS_CROSSED
+                || (weakening == Weakening.NONE && seed % 2 == 1);
         clock.faulty = true;
         simulation.writer.mingling = clock.any(List.of(0.0, 0.02, 0.2, 1.0));
-        clock.repeatWithin(500, () -> simulation.injectFault(unclean));
+        clock.repeatWithin(weather.faultWithinMs, () -> simulation.injectFault(unclean));
         Optional<String> broken = simulation.run(Duration.ofSeconds(10));
         clock.faulty = false;
         simulation.writer.producing = false;

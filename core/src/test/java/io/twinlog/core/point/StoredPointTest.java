@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StoredPointTest {
@@ -65,13 +66,38 @@ class StoredPointTest {
         assertThat(point.markOfAllLanes(LOG)).isEqualTo(mark(5));
     }
 
+    @Test
+    void mergingThePiecesDoesNotWriteTheMarksOfIdlePartitionsAgain() {
+        Map<PartitionId, Mark> idle = new HashMap<>();
+        IntStream.range(1, 100).forEach(index -> idle.put(new PartitionId(DATA.topic(), index), mark(index)));
+        store(1, idle, Map.of());
+        store(1, Map.of(DATA, mark(3), LOG, mark(5)), Map.of());
+
+        for (int offset = 10; offset < 1000; offset++) {
+            store(1, Map.of(LOG, mark(offset)), Map.of(Lanes.of(LOG, 7), mark(2)));
+        }
+
+        StoredPoint restarted = new StoredPoint();
+        read(restarted);
+        assertThat(attachments).containsKey("point.p0").hasSizeLessThanOrEqualTo(StoredPoint.MAX_PIECES);
+        assertThat(restarted.marks())
+                .containsAllEntriesOf(idle)
+                .containsEntry(DATA, mark(3))
+                .containsEntry(LOG, mark(999));
+        assertThat(restarted.markOfLane(LOG, 7)).isEqualTo(mark(5));
+    }
+
     private void store(int generation, Map<PartitionId, Mark> marks, Map<PartitionId, Mark> behind) {
         attachments.putAll(point.store(
                 new Piece(generation, new Marks(marks), new Marks(behind)),
                 "p" + names++,
                 partition -> !partition.equals(DELETED)));
         attachments.values().removeIf(String::isEmpty);
-        point.update(attachments.keySet(), key -> Json.read(Objects.requireNonNull(attachments.get(key)), Piece.class));
+        read(point);
+    }
+
+    private void read(StoredPoint into) {
+        into.update(attachments.keySet(), key -> Json.read(Objects.requireNonNull(attachments.get(key)), Piece.class));
     }
 
     private static Mark mark(long offset) {

@@ -29,6 +29,12 @@ enum Weakening {
     STANDBY_UNCLEAN,
     /** What transactions read is not waited for. */
     INPUTS_IGNORED,
+    /** The same, when the standby finds a point by itself. */
+    FINDER_IGNORES_INPUTS,
+    /** A marker that ends no data is counted like any other. */
+    REPEATED_MARKER_COUNTED,
+    /** The standby counts markers on past an election, and the writer elects uncleanly. */
+    ELECTIONS_CROSSED,
     /** Readers of the standby are not held. */
     READERS_NOT_HELD
 }

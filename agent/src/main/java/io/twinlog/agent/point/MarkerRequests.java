@@ -1,0 +1,83 @@
+package io.twinlog.agent.point;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.server.util.RequestAndCompletionHandler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins the marker requests that wait for one broker. Kafka makes a request of nearly every transaction, and sends a
+ * broker the next only once the last is replicated. Past a few dozen a second they queue for seconds, each broker's by
+ * a different time, and a point cannot keep a commit before its last marker. For the marker channel's thread.
+ */
+final class MarkerRequests {
+    private static final Logger LOG = LoggerFactory.getLogger(MarkerRequests.class);
+
+    private final Map<Integer, List<RequestAndCompletionHandler>> waiting = new HashMap<>();
+    private final Set<Integer> busy = new HashSet<>();
+
+    /** Takes the requests that Kafka has just made, and returns those to send now. */
+    Collection<RequestAndCompletionHandler> join(Collection<RequestAndCompletionHandler> made, long nowMs) {
+        made.forEach(request -> waiting.computeIfAbsent(request.destination.id(), broker -> new ArrayList<>())
+                .add(request));
+        List<RequestAndCompletionHandler> ready = new ArrayList<>();
+        waiting.forEach((broker, queue) -> {
+            if (busy.add(broker)) {
+                ready.add(takeJoined(broker, queue, nowMs));
+            }
+        });
+        waiting.values().removeIf(List::isEmpty);
+        return ready;
+    }
+
+    /** Answers go by producer, so a second request for one waits its turn. */
+    private RequestAndCompletionHandler takeJoined(int broker, List<RequestAndCompletionHandler> queue, long nowMs) {
+        WriteTxnMarkersRequestData data = new WriteTxnMarkersRequestData();
+        List<RequestAndCompletionHandler> parts = new ArrayList<>();
+        Set<Long> producers = new HashSet<>();
+        for (RequestAndCompletionHandler part : queue) {
+            List<WritableTxnMarker> markers = ((WriteTxnMarkersRequest.Builder) part.request).data.markers();
+            if (markers.stream().anyMatch(marker -> producers.contains(marker.producerId()))) {
+                break;
+            }
+            markers.forEach(marker -> producers.add(marker.producerId()));
+            data.markers().addAll(markers);
+            parts.add(part);
+        }
+        queue.subList(0, parts.size()).clear();
+        return new RequestAndCompletionHandler(
+                nowMs,
+                parts.get(parts.size() - 1).destination,
+                new WriteTxnMarkersRequest.Builder(data),
+                response -> answered(broker, parts, response));
+    }
+
+    /** Each handler looks only for its own markers. On a lost connection they find their leaders anew, the waiting ones too. */
+    private void answered(int broker, List<RequestAndCompletionHandler> parts, ClientResponse response) {
+        busy.remove(broker);
+        List<RequestAndCompletionHandler> told = new ArrayList<>(parts);
+        if (response.wasDisconnected() && waiting.containsKey(broker)) {
+            told.addAll(waiting.remove(broker));
+        }
+        told.forEach(part -> tell(part, response));
+    }
+
+    /** As in Kafka's client, one handler's failure does not keep the answer from the others. */
+    private static void tell(RequestAndCompletionHandler part, ClientResponse response) {
+        try {
+            part.handler.onComplete(response);
+        } catch (RuntimeException e) {
+            LOG.error("The answer to a request for markers could not be handled", e);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.twinlog.core.point;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.PointCalls.LogEnds;
+import io.twinlog.core.point.PointCalls.ReadLogEnds;
+import io.twinlog.core.point.PointKeeper.Freshness;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the point's age, by asking the writer where its transaction logs end and seeing when the point gets there. */
+final class AgeGauge {
+    private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
+    private static final int MAX_READINGS = 64;
+
+    private record Reading(long askedAtNanos, LogEnds ends) {}
+
+    private final Standby standby;
+    private final Deque<Reading> readings = new ArrayDeque<>();
+    private @Nullable LogEnds last;
+    private @Nullable Freshness fresh;
+    private @Nullable String lastError;
+    private long movedAtNanos;
+    private long movedToNanos;
+    private boolean quiet;
+
+    AgeGauge(Standby standby) {
+        this.standby = standby;
+        this.movedAtNanos = standby.loop().nanos();
+    }
+
+    /** Asks until {@link Standby#link()} is null. */
+    void run() {
+        Link link = standby.link();
+        if (link == null) {
+            return;
+        }
+        long now = standby.loop().nanos();
+        Duration interval = quiet ? PointFollower.INTERVAL : PointFinder.BUSY_INTERVAL;
+        if (link.spec().paused()) {
+            standby.loop().schedule(interval, this::run);
+            return;
+        }
+        standby.network()
+                .call(
+                        Address.peer(link.spec()),
+                        new ReadLogEnds(link.name(), link.spec().id(), link.generation()),
+                        CALL_LIMIT)
+                .whenCompleteAsync(
+                        (ends, failure) -> {
+                            standby.loop()
+                                    .schedule(interval.minusNanos(standby.loop().nanos() - now), this::run);
+                            lastError = failure == null ? null : Futures.message(failure);
+                            add(now, ends);
+                        },
+                        standby.loop());
+    }
+
+    /** Whether no transaction is under way on the writer, so that a hold would delay nobody. */
+    boolean isQuiet() {
+        return quiet;
+    }
+
+    @Nullable
+    String lastError() {
+        return lastError;
+    }
+
+    /** For how long the point has come no closer to keeping every commit. */
+    Duration standstill() {
+        freshness();
+        return Duration.ofNanos(standby.loop().nanos() - movedAtNanos);
+    }
+
+    /** Null until a point has been measured. */
+    @Nullable
+    Freshness freshness() {
+        Link link = standby.link();
+        StoredPoint point = standby.stored();
+        if (link == null || point.generation() != link.generation()) {
+            return fresh;
+        }
+        Map<PartitionId, Mark> ofAllLanes = new HashMap<>();
+        while (!readings.isEmpty()
+                && isReached(readings.getFirst(), log -> ofAllLanes.computeIfAbsent(log, point::markOfAllLanes))) {
+            Reading kept = readings.removeFirst();
+            long inFlight = TimeUnit.MILLISECONDS.toNanos(kept.ends().inFlightMs());
+            note(new Freshness(kept.askedAtNanos() - inFlight, kept.askedAtNanos()));
+        }
+        Freshness all = fresh;
+        if (all != null) {
+            readings.stream()
+                    .takeWhile(reading ->
+                            isReached(reading, log -> Objects.requireNonNullElse(point.mark(log), Mark.START)))
+                    .forEach(reading -> note(new Freshness(all.allNanos(), reading.askedAtNanos())));
+        }
+        return fresh;
+    }
+
+    /** Takes in what is known in another way. */
+    void note(Freshness known) {
+        Freshness before = fresh;
+        Freshness now = before == null
+                ? known
+                : new Freshness(
+                        later(before.allNanos(), known.allNanos()), later(before.restNanos(), known.restNanos()));
+        fresh = now;
+        // A commit that is stuck gives the same time again and again, but for the calls' delays.
+        if (before == null || now.allNanos() - movedToNanos > PointFollower.INTERVAL.toNanos()) {
+            movedToNanos = now.allNanos();
+            movedAtNanos = standby.loop().nanos();
+        }
+    }
+
+    private void add(long askedAtNanos, @Nullable LogEnds ends) {
+        LogEnds before = last;
+        last = ends;
+        quiet = ends != null
+                && before != null
+                && ends.inFlightMs() == 0
+                && ends.marks().byPartition().equals(before.marks().byPartition());
+        if (ends != null) {
+            if (readings.size() >= MAX_READINGS) {
+                readings.removeLast();
+            }
+            readings.add(new Reading(askedAtNanos, ends));
+        }
+    }
+
+    private static boolean isReached(Reading reading, Function<PartitionId, Mark> stored) {
+        return reading.ends().marks().byPartition().entrySet().stream()
+                .allMatch(end -> stored.apply(end.getKey()).reaches(end.getValue()));
+    }
+
+    private static long later(long nanos, long otherNanos) {
+        return nanos - otherNanos > 0 ? nanos : otherNanos;
+    }
+}
