@@ -159,6 +159,7 @@ class MirroringIT {
         Map<String, String> settings = new HashMap<>(COMPACTED);
         settings.put("min.insync.replicas", "1");
         TopicPartition partition = east.create("uncommitted", settings, 102, 103);
+        long writtenMs = System.currentTimeMillis();
         east.write(partition, List.of("k=old"));
         try (var producer = east.producer(Map.of("transactional.id", "uncommitted"))) {
             producer.initTransactions();
@@ -174,6 +175,9 @@ class MirroringIT {
                 () -> Stream.concat(Stream.of(east.replica(partition, 102)), west.replicas(partition).stream());
         eventually()
                 .until(() -> others.get().allMatch(replica -> replica.records().equals(List.of("k=new", Site.FILLER))));
+        assertThat(System.currentTimeMillis() - writtenMs)
+                .as("the standby leaves recent records alone")
+                .isGreaterThan(HOLD.toMillis());
 
         sandbox.stop("east/102");
         sandbox.start("east/103");

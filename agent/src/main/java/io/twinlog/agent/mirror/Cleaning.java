@@ -63,7 +63,8 @@ final class Cleaning {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(view, topic);
         if (link != null && Logs.isCopy(view, topic)) {
-            return link.phase() == Phase.FOLLOWING ? kept(link, log) : 0;
+            long aged = Logs.shadowNamed(link, topic) == null ? aged(log) : Long.MAX_VALUE;
+            return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
             return link.phase() == Phase.DEPOSED ? 0 : writerLimit(link, Logs.id(log), holdMs(log));
@@ -84,6 +85,19 @@ final class Cleaning {
             }
         }
         return limit;
+    }
+
+    /**
+     * Where a copy's recent segments begin. The writer's unclean election may yet drop those, and a copy that had compacted
+     * with them would have to be emptied, just when its writer is in trouble.
+     */
+    private static long aged(UnifiedLog log) {
+        long recent = System.currentTimeMillis() - MIN_HOLD_MS;
+        return log.logSegments().stream()
+                .filter(segment -> segment.lastModified() > recent)
+                .mapToLong(LogSegment::baseOffset)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static long holdMs(UnifiedLog log) {

@@ -1,0 +1,24 @@
+# Compaction under the writer's unclean election
+
+Both faults appeared in the first eight drills that had a compacted topic.
+
+## A commit beyond the checkpoint
+
+A replica starts again if it had compacted with records that it must drop. That was judged by the cleaner's checkpoint alone. In one drill two of the
+writer's replicas had cleaned below 628 and were truncated to 633, which looked safe, yet ended without a key's value at 605. The explanation that fits:
+its successor below 628 was in a transaction whose commit marker was torn off. `MirroringIT` stages that. A truncation now also counts as
+spoiling a replica if it undoes the commit of a transaction that began below the checkpoint. A failover and a rejoin never do, since both sides compact only below covered commits.
+
+## An empty copy at the worst moment
+
+A standby that has compacted with dropped records empties the partition and copies it again. In both drills in which the writer then died within
+seconds, the failover left 6 and 9 of 12 compacted partitions closed, and their data was gone from the standby, for a tear of a few dozen records. A region that has just elected uncleanly is
+likely to die next. Such a copy also could not quarantine the dropped records that it had compacted away.
+
+| Option | Verdict |
+|---|---|
+| Truncate and go on | A key whose last value was compacted away is silently missing |
+| Keep the old copy until the new one is whole | Right for any tear, but a second log for each replica, with its own replication. Not built |
+| The standby does not compact the last hour | Chosen. It costs an hour of uncompacted disk, which the writer must keep free anyway |
+
+A replica that was out of sync for over an hour and is then elected can still cause the copy to be emptied.
