@@ -30,11 +30,11 @@ public final class ClusterOptions {
     }
 
     Remote connect() {
-        return connect(bootstrap.list());
+        return connect(bootstrap.list(), null);
     }
 
-    /** To other addresses, with the same client settings. */
-    public Remote connect(List<String> addresses) {
-        return new Remote(addresses, commandConfig);
+    /** To other addresses, with the same client settings unless others are given. */
+    public Remote connect(List<String> addresses, @Nullable Path config) {
+        return new Remote(addresses, config == null ? commandConfig : config);
     }
 }

@@ -22,8 +22,6 @@ public final class PeerOptions {
     Path commandConfig;
 
     public Remote connect(LinkSpec link, ClusterOptions local) {
-        return new Remote(
-                bootstrap == null ? link.peerBootstrap() : bootstrap.list(),
-                commandConfig == null ? local.commandConfig : commandConfig);
+        return local.connect(bootstrap == null ? link.peerBootstrap() : bootstrap.list(), commandConfig);
     }
 }

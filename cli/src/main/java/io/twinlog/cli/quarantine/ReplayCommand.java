@@ -10,6 +10,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,13 @@ final class ReplayCommand extends ClusterCommand {
             split = ",",
             description = "The cluster that writes now.")
     List<String> writer;
+
+    @Option(
+            names = "--writer-command-config",
+            paramLabel = "FILE",
+            description = "Client settings for the writer, if not those of --command-config.")
+    @Nullable
+    Path writerConfig;
 
     @Mixin
     PeerOptions peerOptions;
@@ -84,7 +92,7 @@ final class ReplayCommand extends ClusterCommand {
                 if (ranges.stream().anyMatch(saved -> mayHaveTwin(saved, link))) {
                     peers.add(
                             replayer.writer().clusterId().equals(link.spec().peerClusterId())
-                                    ? options.connect(replayer.writer().brokers())
+                                    ? options.connect(replayer.writer().brokers(), writerConfig)
                                     : peerOptions.connect(link.spec(), options));
                 }
             }
@@ -126,7 +134,8 @@ final class ReplayCommand extends ClusterCommand {
         if (!dryRun) {
             confirmation.ask("Write the chosen records to the writer?");
         }
-        try (Replayer replayer = new Replayer(cluster, writer, dryRun)) {
+        try (Remote target = options.connect(writer, writerConfig);
+                Replayer replayer = new Replayer(cluster, target.clientSettings(), dryRun)) {
             // Listed only now that an earlier replay is fenced.
             List<RangeReplay.Outcome> outcomes = replay(cluster, replayer, selection.of(cluster, options.link()));
             output.result(

@@ -38,10 +38,9 @@ final class Replayer implements AutoCloseable {
 
     private record Held(Remote cluster, Saved saved) {}
 
-    Replayer(Remote holder, List<String> writer, boolean dryRun) {
+    Replayer(Remote holder, Map<String, Object> writerSettings, boolean dryRun) {
         this.holder = holder;
-        Map<String, Object> settings = holder.clientSettings();
-        settings.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, String.join(",", writer));
+        Map<String, Object> settings = new HashMap<>(writerSettings);
         logs = new WriterLogs(settings);
         settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, TRANSACTIONAL_ID);
         settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, 600_000);

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +61,14 @@ class InstallIT {
             }
             sandbox.awaitPromotable("west");
             sandbox.twinlog("east", "link", "delete");
+            assertThat(sandbox.twinlog("east", "history").findValuesAsText("kind"))
+                    .contains("switchover");
+            try (Admin admin =
+                    Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+                admin.deleteTopics(List.of("__twinlog_history", "__twinlog_quarantine"))
+                        .all()
+                        .get();
+            }
             roll(sandbox, "east", false);
 
             stop.set(true);

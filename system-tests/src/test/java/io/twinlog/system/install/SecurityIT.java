@@ -267,13 +267,13 @@ class SecurityIT {
                         .stdout())
                 .contains("\"offset\":" + written.size()));
 
-        sandbox.twinlog(
-                WEST,
-                "quarantine",
-                "replay",
-                "--all",
-                "--writer",
-                sandbox.east().direct());
+        String[] replay = {
+            "quarantine", "replay", "--all", "--writer", sandbox.east().direct()
+        };
+        String[] asMonitor = Stream.concat(Stream.of(replay), Stream.of("--writer-command-config=" + monitor))
+                .toArray(String[]::new);
+        assertThat(sandbox.run(WEST, asMonitor).stdout()).contains("authorization failed");
+        sandbox.twinlog(WEST, replay);
         written.add("lost");
         mirrors(EAST, "after the failover");
         assertThat(sandbox.twinlog(EAST, "verify").path("identical").asBoolean())
