@@ -25,6 +25,8 @@ public final class Watch implements AutoCloseable {
     private static final long INTERVAL_MS = 1_000;
     private static final long STALE_MS = 5_000;
     private static final long HISTORY_INTERVAL_MS = 10_000;
+    private static final long BUSY_MS = 30_000;
+    private static final long QUIET_HISTORY_INTERVAL_MS = 300_000;
     private static final int MOST_SAMPLES = 900;
     private static final int MOST_EVENTS = 50;
 
@@ -81,6 +83,8 @@ public final class Watch implements AutoCloseable {
         private final Remote cluster;
         private volatile Region latest;
         private volatile List<Entry> events = List.of();
+        private volatile long changedMs;
+        private long historyReadMs;
 
         Poller(Remote cluster) {
             this.cluster = cluster;
@@ -98,18 +102,28 @@ public final class Watch implements AutoCloseable {
 
         void readStatus() {
             try {
-                latest = new Region(
-                        cluster.address(), cluster.ask(new Status(link.name())), null, System.currentTimeMillis());
+                LinkStatus before = latest.status();
+                LinkStatus now = cluster.ask(new Status(link.name()));
+                if (before == null || before.phase() != now.phase() || before.generation() != now.generation()) {
+                    changedMs = System.currentTimeMillis();
+                }
+                latest = new Region(cluster.address(), now, null, System.currentTimeMillis());
             } catch (RuntimeException e) {
                 latest = new Region(cluster.address(), null, Futures.message(e), latest.answeredMs());
             }
         }
 
+        /** A broker reads every report to answer, which is half a megabyte for each flip of 12,000 partitions. */
         void readHistory() {
+            long nowMs = System.currentTimeMillis();
+            if (nowMs - changedMs > BUSY_MS && nowMs - historyReadMs < QUIET_HISTORY_INTERVAL_MS) {
+                return;
+            }
             try {
                 events = EventLines.of(cluster.ask(new ReadHistory(link.name())).events()).stream()
                         .map(event -> Entry.of(cluster.address(), event))
                         .toList();
+                historyReadMs = nowMs;
             } catch (RuntimeException e) {
                 // The past stays true, and the region's card already shows that it is unreachable.
             }
