@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -52,12 +51,9 @@ final class Disasters {
                 sandbox.heal(writer.other().toString());
             }
             case FAILOVER_UNCLEAN -> {
-                boolean hears = random.nextBoolean();
-                // A standby that hears empties a compacted copy to copy it again, and by design a failover leaves that
-                // closed.
-                electUncleanly(writer, 2, true, topic -> !hears || !layout.compacted(topic));
+                electUncleanly(writer, 2, true);
                 Faults.sleep(WRITING_MS);
-                if (hears) {
+                if (random.nextBoolean()) {
                     sandbox.heal(writer.toString());
                     Faults.sleep(random.nextLong(HEARING_MS));
                 }
@@ -88,18 +84,18 @@ final class Disasters {
     }
 
     void electUncleanly(Site writer) {
-        electUncleanly(writer, 2, false, topic -> true);
+        electUncleanly(writer, 2, false);
     }
 
     /** The standby has the first history, and next hears of the third. */
     void electUncleanlyTwice(Site writer) {
-        electUncleanly(writer, 2, true, topic -> true);
-        electUncleanly(writer, 1, true, topic -> true);
+        electUncleanly(writer, 2, true);
+        electUncleanly(writer, 1, true);
         sandbox.heal(writer.toString());
     }
 
     /** Lets some brokers miss writes, then makes them lead. */
-    private void electUncleanly(Site writer, int third, boolean cutOff, IntPredicate topics) {
+    private void electUncleanly(Site writer, int third, boolean unheard) {
         long startUs = Clock.nowUs();
         List<Node> behind = everyThirdBroker(writer, third);
         List<Node> ahead = sandbox.cluster(writer.toString()).brokers().stream()
@@ -108,20 +104,18 @@ final class Disasters {
         behind.parallelStream().forEach(broker -> sandbox.stop(broker.name()));
         Faults.sleep(FALLING_BEHIND_MS);
         ahead.forEach(broker -> sandbox.kill(broker.name()));
-        if (cutOff) {
+        if (unheard) {
             sandbox.cut(writer.toString(), writer.other().toString());
             sandbox.cut(writer.other().toString(), writer.toString());
         }
         Map<Integer, Tear> tears = ReplicaLog.tears(layout, folders(behind), folders(ahead));
-        tears.keySet().removeIf(partition -> !topics.test(layout.topicOf(partition)));
         behind.forEach(broker -> sandbox.launch(broker.name()));
         behind.forEach(broker -> sandbox.start(broker.name()));
         Topics.electUncleanly(
                 layout,
                 addresses,
                 behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(",")),
-                behind.size(),
-                topics);
+                behind.size());
         long electedUs = Clock.nowUs();
         sandbox.start(writer.toString());
         Topics.awaitInSync(layout, addresses, writer);

@@ -4,8 +4,6 @@ import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
-import io.twinlog.lab.drill.record.Event.Ended;
-import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline.Flip;
@@ -15,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** P1 and P6: tests the reported cuts, suffixes and quarantine against what clients saw. */
 record CutCheck(Evidence evidence) implements Check {
@@ -34,7 +31,7 @@ record CutCheck(Evidence evidence) implements Check {
                 continue;
             }
             requireExact(partition, flip, cut);
-            Suffix dropped = flip.dropped().getOrDefault(partition.number, new Suffix(cut, cut));
+            Suffix dropped = dropped(partition, flip, cut);
             if (dropped.end() > dropped.start() && !partition.transactional) {
                 partition.report(
                         Rule.PLAIN_RECORDS_KEPT,
@@ -83,7 +80,7 @@ record CutCheck(Evidence evidence) implements Check {
 
     private void requireSaved(PartitionHistory partition, Flip flip, long cut, Rejoin rejoin) {
         Suffix suffix = rejoin.suffixes().getOrDefault(partition.number, new Suffix(cut, cut));
-        Suffix dropped = flip.dropped().getOrDefault(partition.number, new Suffix(cut, cut));
+        Suffix dropped = dropped(partition, flip, cut);
         String reported = "the rejoin after " + flip.describe() + " reported " + suffix + " for the cut at " + cut;
         if (suffix.end() > suffix.start() && (suffix.start() > cut || suffix.start() < partition.sharedBelow(flip))) {
             partition.report(Rule.SUFFIX_REPORTED, reported);
@@ -129,23 +126,17 @@ record CutCheck(Evidence evidence) implements Check {
                         .sendOf(read)
                         .filter(partition.tears::discarded)
                         .isPresent())
-                .filter(read -> !saved.contains(new Place(read.offset(), read.id())) && !compactable(partition, read))
+                .filter(read -> !saved.contains(new Place(read.offset(), read.id())))
                 .forEach(read -> partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(read) + ", which an unclean election discarded, but it is not in the export of "
                                 + site));
     }
 
-    /** The standby's cleaner may have come first, to an aborted record or one whose key was written again. */
-    private boolean compactable(PartitionHistory partition, Read read) {
-        Ended end = evidence.ended().get(read.transaction());
-        return partition.keys.stream()
-                .filter(own -> own.id() == read.id())
-                .anyMatch(own -> (end != null && end.outcome() != Outcome.COMMITTED)
-                        || partition.keys.stream()
-                                .filter(other -> other.key() == own.key())
-                                .flatMap(other -> Stream.ofNullable(partition.sent.get(other.id())))
-                                .anyMatch(later -> later.offset() > read.offset() && partition.tears.discarded(later)));
+    /** What the new writer dropped of the old one's last history. A failover also lists a discarded one that it was still dropping. */
+    private static Suffix dropped(PartitionHistory partition, Flip flip, long cut) {
+        Suffix dropped = flip.dropped().get(partition.number);
+        return dropped == null || partition.tears.reused(dropped.start()) ? new Suffix(cut, cut) : dropped;
     }
 
     private record Place(long offset, long id) {}

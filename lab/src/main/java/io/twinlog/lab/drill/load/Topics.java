@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,8 +99,7 @@ public final class Topics {
     }
 
     /** Once the controller has given up on the dead brokers, elects whoever is left. */
-    public static void electUncleanly(
-            Layout layout, Bootstraps addresses, String survivors, int survivorCount, IntPredicate topics) {
+    public static void electUncleanly(Layout layout, Bootstraps addresses, String survivors, int survivorCount) {
         try (Admin admin = Admin.create(addresses.settingsFor(survivors))) {
             Await.until(
                     LIMIT,
@@ -109,8 +107,7 @@ public final class Topics {
                             .filter(nodes -> nodes.size() == survivorCount)
                             .isPresent(),
                     () -> "The controller never fenced the killed brokers; see its log.");
-            for (int topic :
-                    IntStream.range(0, layout.profile().topics()).filter(topics).toArray()) {
+            for (int topic = 0; topic < layout.profile().topics(); topic++) {
                 Set<TopicPartition> partitions =
                         layout.partitionsOf(topic).mapToObj(layout::name).collect(Collectors.toSet());
                 Await.until(

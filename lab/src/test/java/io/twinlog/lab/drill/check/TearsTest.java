@@ -158,4 +158,14 @@ class TearsTest {
         story.suffixes.put(PLAIN, new Suffix(1, CUT + 1));
         story.assertBroken(Rule.SUFFIX_REPORTED, "start=1");
     }
+
+    @Test
+    void aFailoverMayDropPlainRecordsOnlyOfADiscardedHistory() throws IOException {
+        story.dropped.put(PLAIN, new Suffix(CUT, CUT + 1));
+        story.faults.add(
+                new Fault("unclean", us(37), us(39), us(38.5), Map.of(PLAIN, new Tear(CUT, CUT + 1, Set.of()))));
+        story.assertPasses();
+        story.faults.clear();
+        story.assertBroken(Rule.PLAIN_RECORDS_KEPT, "dropped");
+    }
 }
