@@ -48,5 +48,6 @@ one takes no writes, so stopping its retention and compaction cannot fill its di
 
 ## Left open
 
-At a rejoin, the old writer's own checkpoint says whether it compacted with its suffix. If its leader is a replica that was
-rebuilt after that compaction and has not cleaned since, values that the suffix replaced stay missing there. `verify` is the check.
+At a rejoin, the old writer's own checkpoint, or a hole in its suffix, says that it compacted with the suffix. If its leader was
+rebuilt after that compaction, has not cleaned since, and no record of the suffix was removed, neither does. Values that the suffix
+replaced then stay missing there.

@@ -242,7 +242,7 @@ final class Aligner {
         } catch (RuntimeException e) {
             throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
         }
-        return UndoneCommits.of(leader, plan.alignment().keepBelow());
+        return UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
     }
 
     private void record(Link link, List<Plan> plans, List<AbortedTransaction> undone) {

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -79,6 +81,26 @@ final class Logs {
         }
         return new Alignment.Log(
                 lineage, Math.min(cleanedBelow.getOrDefault(log.topicPartition(), 0L), lineage.end()), conflict);
+    }
+
+    /** A batch's start, or its end if it has lost records. Above the previous batch's end, that shows compaction. */
+    static long holeEnd(RecordBatch batch) {
+        Integer records = batch.countOrNull();
+        return records != null && records <= batch.lastOffset() - batch.baseOffset()
+                ? batch.nextOffset()
+                : batch.baseOffset();
+    }
+
+    /** Whether compaction has removed a record from an offset on. */
+    static boolean hasHoleFrom(UnifiedLog log, long offset) {
+        AtomicLong expected = new AtomicLong(Math.max(offset, log.logStartOffset()));
+        AtomicBoolean found = new AtomicBoolean();
+        scan(
+                log,
+                offset,
+                log.logEndOffset(),
+                batch -> found.compareAndSet(false, holeEnd(batch) > expected.getAndSet(batch.nextOffset())));
+        return found.get();
     }
 
     /** Visits the batches that begin in a range. Only their headers are read, unless the visitor asks for more. */

@@ -130,7 +130,7 @@ final class Reconciler {
                     done.add(leader.id());
                     if (keepBelow < own.lineage().end() && !own.lineage().isEmpty()) {
                         suffixes.add(leader.range(keepBelow, own.lineage().end()));
-                        undone.addAll(UndoneCommits.of(leader, keepBelow));
+                        undone.addAll(UndoneCommits.of(leader.log(), keepBelow));
                     }
                 }
             }

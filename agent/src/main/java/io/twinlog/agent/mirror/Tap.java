@@ -91,7 +91,7 @@ final class Tap {
         long base = -1;
         long next = copy.leader.log().logEndOffset();
         for (RecordBatch batch : records.batches()) {
-            if (overtaken(batch, next)) {
+            if (copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
                 return false;
             }
             if (to > from
@@ -107,12 +107,6 @@ final class Tap {
             next = batch.nextOffset();
         }
         return to == from || appendChunk(records.slice(from, to - from), next);
-    }
-
-    private boolean overtaken(RecordBatch batch, long expected) {
-        Integer records = batch.countOrNull();
-        boolean thinned = records != null && records <= batch.lastOffset() - batch.baseOffset();
-        return copy.compaction.overtakes(expected, thinned ? batch.nextOffset() : batch.baseOffset());
     }
 
     private boolean appendChunk(MemoryRecords chunk, long next) {

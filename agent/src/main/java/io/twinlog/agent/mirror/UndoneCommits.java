@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.log.CorruptSnapshotException;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.ProducerStateManager;
 import org.apache.kafka.storage.internals.log.SnapshotFile;
@@ -26,16 +27,17 @@ final class UndoneCommits {
     }
 
     /** Those that begin below an offset and commit from it on. */
-    static List<AbortedTransaction> of(Leader leader, long offset) {
-        return new UndoneCommits(leader.log()).across(offset);
+    static List<AbortedTransaction> of(UnifiedLog log, long offset) {
+        return new UndoneCommits(log).across(offset);
     }
 
     /** Whether compaction may have relied on what a truncation drops: on a record, or on the commit of one that stays. */
     static boolean spoil(UnifiedLog log, long cleanedBelow, long offset) {
+        // A replica that was copied from a compacted one has no checkpoint to say so.
         return cleanedBelow > offset
+                || (log.config().compact && Logs.hasHoleFrom(log, offset))
                 || (cleanedBelow > 0
-                        && new UndoneCommits(log)
-                                .across(offset).stream().anyMatch(undone -> undone.firstOffset() < cleanedBelow));
+                        && of(log, offset).stream().anyMatch(undone -> undone.firstOffset() < cleanedBelow));
     }
 
     private List<AbortedTransaction> across(long offset) {
@@ -86,7 +88,7 @@ final class UndoneCommits {
                         .ifPresent(first -> begin(producer.producerId(), producer.producerEpoch(), first));
             }
             return last.offset;
-        } catch (IOException | org.apache.kafka.storage.internals.log.CorruptSnapshotException e) {
+        } catch (IOException | CorruptSnapshotException e) {
             // A power loss can tear a snapshot, and Kafka then does without it too.
             LoggerFactory.getLogger(UndoneCommits.class)
                     .info("Reading all of {}: {}", log.topicPartition(), e.toString());

@@ -3,11 +3,14 @@ package io.twinlog.agent.records;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.store.Packet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A replicated map of small records, in one partition: the history, and the index of the quarantine. */
 final class Journal {
     private final Broker broker;
     private final OwnTopic topic;
+    private final Map<String, JournalSection<?>> sections = new ConcurrentHashMap<>();
 
     Journal(Broker broker, OwnTopic topic) {
         this.broker = broker;
@@ -24,10 +27,17 @@ final class Journal {
 
     /** The current values whose keys start with a prefix, in the order in which the keys first appeared. */
     <T> List<T> values(String prefix, Class<T> type) {
-        return section(prefix, type).values();
+        return new JournalSection<>(broker, topic, prefix, type).values();
     }
 
+    /** For a prefix that is read again and again. It must always be given the same type. */
+    @SuppressWarnings("unchecked")
     <T> JournalSection<T> section(String prefix, Class<T> type) {
-        return new JournalSection<>(broker, topic, prefix, type);
+        return (JournalSection<T>)
+                sections.computeIfAbsent(prefix, absent -> new JournalSection<>(broker, topic, prefix, type));
+    }
+
+    void tidy() {
+        sections.values().forEach(JournalSection::forgetIfRested);
     }
 }

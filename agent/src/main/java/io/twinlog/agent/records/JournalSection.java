@@ -49,13 +49,22 @@ final class JournalSection<T> {
         }
     }
 
+    /** Frees what it would not use again. */
+    synchronized void forgetIfRested() {
+        if (System.nanoTime() - lastReadBeganNanos > REST_NANOS) {
+            values.clear();
+            tail = null;
+        }
+    }
+
     /** Threads that wait together share one read. */
     private void catchUp(long askedNanos) {
         if (tail != null && lastReadBeganNanos - askedNanos > 0) {
             return;
         }
         long began = System.nanoTime();
-        if (tail == null || began - lastReadBeganNanos > REST_NANOS || !topic.exists()) {
+        forgetIfRested();
+        if (tail == null || !topic.exists()) {
             values.clear();
             tail = new LogTail(broker, topic.name(), 0);
         }

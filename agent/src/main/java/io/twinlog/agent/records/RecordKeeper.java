@@ -57,6 +57,7 @@ public final class RecordKeeper implements Component, History {
     @Override
     public void start() {
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
+        broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
     }
 
     private void createTopics() {
@@ -82,11 +83,11 @@ public final class RecordKeeper implements Component, History {
 
     @Override
     public List<Event> events(String link) {
-        return events(link, "");
+        return journal.values(EVENTS + link + "/", Event.class);
     }
 
     @Override
     public List<Event> events(String link, String idPrefix) {
-        return journal.values(EVENTS + link + "/" + idPrefix, Event.class);
+        return journal.section(EVENTS + link + "/" + idPrefix, Event.class).values();
     }
 }
