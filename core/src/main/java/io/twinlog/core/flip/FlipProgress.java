@@ -89,7 +89,8 @@ final class FlipProgress {
                 Logbook.lastReport(site, link).filter(report -> report.generation() == call.generation());
         if (call.kind() == Kind.REJOIN) {
             Order none = new Order(site.randomIds.get(), Kind.REJOIN, "", false, 0, Map.of());
-            return stored.orElseGet(() -> Reports.of(link, none, call.generation(), false, new Findings(), Map.of()));
+            return stored.map(report -> Logbook.complete(site, link, report))
+                    .orElseGet(() -> Reports.of(link, none, call.generation(), false, new Findings(), Map.of()));
         }
         FlipReport report = stored.orElseThrow(() -> new Refusal(
                 "Link '" + link.name() + "' has flipped again since; 'twinlog history' has each flip's report."));

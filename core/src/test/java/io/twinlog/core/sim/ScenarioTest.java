@@ -11,6 +11,7 @@ import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -226,6 +227,14 @@ class ScenarioTest {
                     .matches(event -> event.report().suffixes().equals(world.steps.suffixes)
                             && event.ranges().equals(world.steps.suffixes));
         }
+        List<Suffix> printed = new ArrayList<>();
+        world.network.enter(
+                world.east,
+                new Operator.FollowFlip(null, Kind.REJOIN, world.east.link().generation()),
+                (progress, failure) ->
+                        printed.addAll(((Operator.Progress) progress).report().suffixes()));
+        world.clock.runFor(3000);
+        assertThat(printed.size()).isEqualTo(world.steps.suffixes.size());
         world.steps.suffixes = List.of();
         order(world.east, Kind.SWITCHOVER, 30_000);
         runUntil(() -> world.west.link().state().promotable());
