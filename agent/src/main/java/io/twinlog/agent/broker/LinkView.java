@@ -23,6 +23,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** The links in one metadata image. It never changes, and its look-ups are cheap enough for the produce path. */
@@ -212,6 +213,11 @@ public final class LinkView {
 
     public static UUID id(Uuid kafkas) {
         return new UUID(kafkas.getMostSignificantBits(), kafkas.getLeastSignificantBits());
+    }
+
+    public static PartitionId id(UnifiedLog log) {
+        return new PartitionId(
+                id(log.topicId().orElse(Uuid.ZERO_UUID)), log.topicPartition().partition());
     }
 
     public static Uuid kafkaId(UUID id) {

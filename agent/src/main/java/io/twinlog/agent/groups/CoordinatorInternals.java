@@ -1,8 +1,11 @@
 package io.twinlog.agent.groups;
 
+import static io.twinlog.agent.broker.Private.field;
+import static io.twinlog.agent.broker.Private.method;
+import static io.twinlog.agent.broker.Private.run;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.groups.Slot;
-import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -24,57 +27,35 @@ final class CoordinatorInternals {
     private static final Method OFFSET = bySlot("offset");
     private static final Method IN_TRANSACTION = bySlot("hasPendingTransactionalOffsets");
 
-    private interface Reflection<T> {
-        T get() throws ReflectiveOperationException;
-    }
-
     private CoordinatorInternals() {}
 
     @SuppressWarnings("unchecked")
     static CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime(Broker broker) {
         return (CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord>)
-                call(() -> RUNTIME.get(broker.server().groupCoordinator()));
+                run(() -> RUNTIME.get(broker.server().groupCoordinator()));
     }
 
     static GroupMetadataManager groups(GroupCoordinatorShard shard) {
-        return (GroupMetadataManager) call(() -> GROUPS.get(shard));
+        return (GroupMetadataManager) run(() -> GROUPS.get(shard));
     }
 
     static OffsetMetadataManager offsets(GroupCoordinatorShard shard) {
-        return (OffsetMetadataManager) call(() -> OFFSETS.get(shard));
+        return (OffsetMetadataManager) run(() -> OFFSETS.get(shard));
     }
 
     static CoordinatorTimer<?> timer(GroupCoordinatorShard shard) {
-        return (CoordinatorTimer<?>) call(() -> TIMER.get(shard));
+        return (CoordinatorTimer<?>) run(() -> TIMER.get(shard));
     }
 
     static @Nullable OffsetAndMetadata offset(OffsetMetadataManager offsets, String group, Slot slot) {
-        return (OffsetAndMetadata) call(() -> OFFSET.invoke(offsets, group, slot.topic(), slot.partition()));
+        return (OffsetAndMetadata) run(() -> OFFSET.invoke(offsets, group, slot.topic(), slot.partition()));
     }
 
     static boolean inTransaction(OffsetMetadataManager offsets, String group, Slot slot) {
-        return (Boolean) call(() -> IN_TRANSACTION.invoke(offsets, group, slot.topic(), slot.partition()));
-    }
-
-    private static Field field(Class<?> owner, String name) {
-        return opened(() -> owner.getDeclaredField(name));
+        return (Boolean) run(() -> IN_TRANSACTION.invoke(offsets, group, slot.topic(), slot.partition()));
     }
 
     private static Method bySlot(String name) {
-        return opened(() -> OffsetMetadataManager.class.getDeclaredMethod(name, String.class, String.class, int.class));
-    }
-
-    private static <T extends AccessibleObject> T opened(Reflection<T> lookup) {
-        T member = call(lookup);
-        member.setAccessible(true);
-        return member;
-    }
-
-    private static <T> T call(Reflection<T> reflection) {
-        try {
-            return reflection.get();
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This Kafka's group coordinator is not what Twinlog expects", e);
-        }
+        return method(OffsetMetadataManager.class, name, String.class, String.class, int.class);
     }
 }

@@ -132,7 +132,7 @@ final class Absences {
             known = new Mine(view, byPartition);
             mine = known;
         }
-        return known.byPartition().getOrDefault(Logs.id(log), List.of());
+        return known.byPartition().getOrDefault(LinkView.id(log), List.of());
     }
 
     /** Runs in each new epoch of a follower, before it fetches. */
@@ -158,7 +158,7 @@ final class Absences {
         return Replicas.contains(state.isr, broker.brokerId())
                 || (Replicas.contains(state.elr, broker.brokerId())
                         && (link == null
-                                || Refills.stored(broker.view(), link, Logs.id(log))
+                                || Refills.stored(broker.view(), link, LinkView.id(log))
                                         .isEmpty()));
     }
 

@@ -67,7 +67,7 @@ final class Cleaning {
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED ? 0 : writerLimit(link, Logs.id(log), holdMs(log));
+            return link.phase() == Phase.DEPOSED ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
         }
         long limit = Long.MAX_VALUE;
         for (Shadow shadow : Shadow.values()) {

@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -67,7 +68,7 @@ final class Elections {
         if (!Logs.isCurrent(broker, broker.view())) {
             return true;
         }
-        findUnfinishedCut(new Leader(broker, partition, Logs.id(log), localEpoch), notes);
+        findUnfinishedCut(new Leader(broker, partition, LinkView.id(log), localEpoch), notes);
         return truncated
                 || Logs.isCopy(broker.view(), partition.topic())
                 || broker.service(Openings.class).awaitsCut(log);
@@ -91,7 +92,7 @@ final class Elections {
     private long oldGenerationEnd(Link link, UnifiedLog log) {
         return broker.view()
                 .cuts(link)
-                .map(cuts -> cuts.positions().get(Logs.id(log)))
+                .map(cuts -> cuts.positions().get(LinkView.id(log)))
                 .map(cut -> Math.min(cut.offset(), Logs.lineage(log).startOfBand(link.generation())))
                 .orElse(0L);
     }
@@ -101,8 +102,8 @@ final class Elections {
         elected = null;
         if (truncated) {
             truncated = false;
-            Leader leader =
-                    new Leader(broker, partition, Logs.id(partition.localLogOrException()), partition.getLeaderEpoch());
+            Leader leader = new Leader(
+                    broker, partition, LinkView.id(partition.localLogOrException()), partition.getLeaderEpoch());
             leader.exclusive(() -> true, leader::lowerEpochStart);
         }
     }

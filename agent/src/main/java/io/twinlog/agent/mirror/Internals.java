@@ -1,9 +1,11 @@
 package io.twinlog.agent.mirror;
 
+import static io.twinlog.agent.broker.Private.field;
+import static io.twinlog.agent.broker.Private.method;
+import static io.twinlog.agent.broker.Private.run;
+
 import io.twinlog.agent.broker.Broker;
-import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
@@ -20,18 +22,12 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** The members of Kafka that mirroring needs and that are private, or whose types differ between releases. */
 final class Internals {
-    private static final Field LOCK = open(() -> Partition.class.getDeclaredField("leaderIsrUpdateLock"));
-    private static final Field LOG_LOCK = open(() -> UnifiedLog.class.getDeclaredField("lock"));
-    private static final Field FOLLOWERS = open(() -> Partition.class.getDeclaredField("remoteReplicasMap"));
-    private static final Method RAISE =
-            open(() -> Partition.class.getDeclaredMethod("maybeIncrementLeaderHW", UnifiedLog.class, long.class));
-    private static final Method ASSIGN =
-            open(() -> LeaderEpochFileCache.class.getDeclaredMethod("assign", EpochEntry.class));
-    private static final Method WRITE = open(() -> LeaderEpochFileCache.class.getDeclaredMethod("writeIfDirExists"));
-
-    private interface Reflection<T> {
-        T run() throws ReflectiveOperationException;
-    }
+    private static final Field LOCK = field(Partition.class, "leaderIsrUpdateLock");
+    private static final Field LOG_LOCK = field(UnifiedLog.class, "lock");
+    private static final Field FOLLOWERS = field(Partition.class, "remoteReplicasMap");
+    private static final Method RAISE = method(Partition.class, "maybeIncrementLeaderHW", UnifiedLog.class, long.class);
+    private static final Method ASSIGN = method(LeaderEpochFileCache.class, "assign", EpochEntry.class);
+    private static final Method WRITE = method(LeaderEpochFileCache.class, "writeIfDirExists");
 
     private Internals() {}
 
@@ -88,21 +84,5 @@ final class Internals {
 
     private static Object get(Object target, String accessor) throws ReflectiveOperationException {
         return target.getClass().getMethod(accessor).invoke(target);
-    }
-
-    private static <T extends AccessibleObject> T open(Reflection<T> lookUp) {
-        T member = run(lookUp);
-        member.setAccessible(true);
-        return member;
-    }
-
-    private static <T> T run(Reflection<T> reflection) {
-        try {
-            return reflection.run();
-        } catch (InvocationTargetException e) {
-            throw e.getCause() instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(e);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

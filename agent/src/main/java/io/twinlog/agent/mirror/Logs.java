@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
@@ -20,7 +19,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.server.storage.log.FetchIsolation;
@@ -52,12 +50,6 @@ final class Logs {
             }
         }
         return null;
-    }
-
-    static PartitionId id(UnifiedLog log) {
-        return new PartitionId(
-                LinkView.id(log.topicId().orElse(Uuid.ZERO_UUID)),
-                log.topicPartition().partition());
     }
 
     static Lineage lineage(UnifiedLog log) {

@@ -151,7 +151,7 @@ public final class Mirror implements Component, Openings {
             known = new Pending(view, partitions);
             pending = known;
         }
-        return !known.partitions().isEmpty() && known.partitions().contains(Logs.id(log));
+        return !known.partitions().isEmpty() && known.partitions().contains(LinkView.id(log));
     }
 
     private Optional<LinkMirror> mirrorOf(Link link) {

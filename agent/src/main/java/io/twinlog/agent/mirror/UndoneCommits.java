@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.records.Batches;
 import io.twinlog.core.report.AbortedTransaction;
 import java.io.IOException;
 import java.util.Comparator;
@@ -8,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.CorruptSnapshotException;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.ProducerStateManager;
@@ -61,16 +60,11 @@ final class UndoneCommits {
         Set<Long> ended = new HashSet<>();
         Set<Long> committing = new HashSet<>();
         Logs.scan(log, from, log.logEndOffset(), batch -> {
-            if (batch.isControlBatch() && ended.add(batch.producerId()) && isCommit(batch)) {
+            if (batch.isControlBatch() && ended.add(batch.producerId()) && Batches.isCommit(batch)) {
                 committing.add(batch.producerId());
             }
         });
         return committing;
-    }
-
-    private static boolean isCommit(RecordBatch control) {
-        var marker = control.iterator();
-        return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
     }
 
     /** Takes what was open at Kafka's last snapshot up to an offset, and returns where the log must be read from. */

@@ -2,9 +2,9 @@ package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Private;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
-import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -33,13 +33,8 @@ final class Coordinator {
 
     Coordinator(Broker broker) {
         manager = broker.server().transactionCoordinator().transactionManager();
-        try {
-            Field field = TransactionStateManager.class.getDeclaredField("stateLock");
-            field.setAccessible(true);
-            stateLock = (ReentrantReadWriteLock) field.get(manager);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This Kafka's transaction coordinator has no state lock", e);
-        }
+        stateLock = (ReentrantReadWriteLock) Private.run(
+                () -> Private.field(TransactionStateManager.class, "stateLock").get(manager));
     }
 
     /** Kafka resumes the transactions that it finds decided while it still has the lock under which it loaded them. */

@@ -1,16 +1,14 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.records.Batches;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.point.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Iterator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.server.storage.log.FetchIsolation;
@@ -59,20 +57,12 @@ final class Logs {
 
     /** The first commit marker in a range, or else the end of the range. Reads only the headers of other batches. */
     static long firstCommit(UnifiedLog log, long from, long to) {
-        return find(log, from, to, Logs::isCommit);
+        return find(log, from, to, Batches::isCommit);
     }
 
     /** Whether a batch is a commit marker, or a marker that cleaning has emptied. */
     static boolean mayCommit(RecordBatch batch) {
-        return batch.isControlBatch() && (!batch.iterator().hasNext() || isCommit(batch));
-    }
-
-    private static boolean isCommit(RecordBatch batch) {
-        if (!batch.isControlBatch()) {
-            return false;
-        }
-        Iterator<Record> marker = batch.iterator();
-        return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
+        return batch.isControlBatch() && (!batch.iterator().hasNext() || Batches.isCommit(batch));
     }
 
     /** The first batch in a range that passes a test, or else the end of the range. */

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +40,7 @@ final class Replica {
 
     Replica(UnifiedLog log) {
         this.log = log;
-        this.id = new PartitionId(
-                LinkView.id(log.topicId().orElse(Uuid.ZERO_UUID)),
-                log.topicPartition().partition());
+        this.id = LinkView.id(log);
     }
 
     PartitionId id() {

@@ -3,12 +3,14 @@ package io.twinlog.agent.records;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 
-/** Turns what a log read returns into bytes. */
-final class Batches {
+/** Helps with what a log read returns. */
+public final class Batches {
     private Batches() {}
 
     /** The whole batches: a read may end in the middle of one. */
@@ -21,5 +23,14 @@ final class Batches {
         }
         int valid = MemoryRecords.readableRecords(buffer).validBytes();
         return valid == buffer.capacity() ? buffer.array() : Arrays.copyOf(buffer.array(), valid);
+    }
+
+    /** False for a marker that compaction has emptied. */
+    public static boolean isCommit(RecordBatch batch) {
+        if (!batch.isControlBatch()) {
+            return false;
+        }
+        var marker = batch.iterator();
+        return marker.hasNext() && ControlRecordType.parse(marker.next().key()) == ControlRecordType.COMMIT;
     }
 }

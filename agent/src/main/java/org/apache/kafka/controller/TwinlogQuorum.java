@@ -1,5 +1,6 @@
 package org.apache.kafka.controller;
 
+import io.twinlog.agent.broker.Private;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -48,13 +49,8 @@ public final class TwinlogQuorum {
     }
 
     private <T> T field(String name, Class<T> type) {
-        try {
-            java.lang.reflect.Field field = QuorumController.class.getDeclaredField(name);
-            field.setAccessible(true);
-            return type.cast(field.get(controller));
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This Kafka release has no QuorumController." + name, e);
-        }
+        return type.cast(
+                Private.run(() -> Private.field(QuorumController.class, name).get(controller)));
     }
 
     public Controller controller() {
