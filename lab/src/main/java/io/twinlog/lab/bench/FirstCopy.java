@@ -28,7 +28,9 @@ final class FirstCopy implements AutoCloseable {
         records = plan.records(plan.backlogMb());
         writer.createTopics();
         try (Producers producers = new Producers(
-                Pair.connection(sandbox, sandbox.east().direct()), new Data(partitions, plan.recordBytes()))) {
+                Pair.connection(sandbox, sandbox.east().direct()),
+                new Data(partitions, plan.recordBytes()),
+                plan.recordsPerS())) {
             producers.burst(records);
         }
     }

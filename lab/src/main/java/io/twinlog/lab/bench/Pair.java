@@ -1,7 +1,6 @@
 package io.twinlog.lab.bench;
 
 import static io.twinlog.lab.bench.Figures.percentileMs;
-import static java.util.stream.Collectors.groupingBy;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -22,10 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +36,7 @@ final class Pair implements AutoCloseable {
     private static final Duration QUIET = Duration.ofMillis(600);
 
     /** The first second of traffic after a pause is not measured. */
-    private static final int LEAD_IN_S = 1;
+    static final int LEAD_IN_S = 1;
 
     private static final int WARM_UP_MB = 1_000;
 
@@ -67,7 +64,7 @@ final class Pair implements AutoCloseable {
         String applications = contender == Contender.TWINLOG
                 ? sandbox.east().clients()
                 : sandbox.east().direct();
-        producers = new Producers(connection(sandbox, applications), data);
+        producers = new Producers(connection(sandbox, applications), data, plan.recordsPerS());
         groups = new Groups(writer, standby);
     }
 
@@ -158,30 +155,7 @@ final class Pair implements AutoCloseable {
     }
 
     Lag lag() {
-        int count = plan.recordsPerS() * (LEAD_IN_S + plan.seconds());
-        long first = producers.sent();
-        long[] readNanos = new long[count];
-        int[] partition = new int[count];
-        Sent sent;
-        try (KafkaConsumer<byte[], byte[]> consumer = standby.consumer(standby.ends())) {
-            CompletableFuture<Sent> sending =
-                    Threads.start(() -> producers.steady(plan.recordsPerS(), LEAD_IN_S + plan.seconds()));
-            Site.read(consumer, count, record -> {
-                int index = (int) (Data.number(record) - first);
-                readNanos[index] = System.nanoTime();
-                partition[index] = record.topic().hashCode() * plan.partitions() + record.partition();
-            });
-            sent = Futures.await(sending);
-        }
-        IntToLongFunction lag = i -> readNanos[i] - sent.acknowledgedNanos()[i];
-        double worst = measured(sent).boxed().collect(groupingBy(i -> partition[i])).values().stream()
-                .mapToDouble(indexes -> percentileMs(indexes.stream().mapToLong(lag::applyAsLong), 99))
-                .max()
-                .orElseThrow();
-        return new Lag(
-                percentileMs(measured(sent).mapToLong(lag), 50),
-                percentileMs(measured(sent).mapToLong(lag), 99),
-                worst);
+        return new LagRound(plan, standby, producers).measure();
     }
 
     Lag lagBesideFirstCopy() {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The writer's stock producers. Each call sends the next records of the data, so none is sent twice. */
 final class Producers implements AutoCloseable {
-    private static final int COUNT = 4;
+    private static final int FEWEST = 4;
+    private static final int RECORDS_PER_S_EACH = 250_000;
     private static final Map<String, Object> SETTINGS = Map.of(
             "acks",
             "all",
@@ -40,10 +41,10 @@ final class Producers implements AutoCloseable {
         }
     }
 
-    Producers(Map<String, Object> connection, Data data) {
+    Producers(Map<String, Object> connection, Data data, int recordsPerS) {
         this.data = data;
         connection.putAll(SETTINGS);
-        for (int i = 0; i < COUNT; i++) {
+        for (int i = 0; i < Math.max(FEWEST, recordsPerS / RECORDS_PER_S_EACH); i++) {
             producers.add(new KafkaProducer<>(connection, new ByteArraySerializer(), new ByteArraySerializer()));
         }
     }
@@ -65,7 +66,7 @@ final class Producers implements AutoCloseable {
         Sent times = new Sent(sent, System.nanoTime(), intervalNanos, new long[records]);
         AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
         Threads.each(producers, producer -> {
-            for (int i = producers.indexOf(producer); i < records; i += COUNT) {
+            for (int i = producers.indexOf(producer); i < records; i += producers.size()) {
                 int index = i;
                 ProducerRecord<byte[], byte[]> record = data.record(times.firstNumber() + index);
                 Threads.sleepUntil(times.dueNanos(index));

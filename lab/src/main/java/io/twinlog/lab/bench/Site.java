@@ -101,7 +101,7 @@ final class Site implements AutoCloseable {
     }
 
     /** Hands on a number of records, and refuses if they stop coming. */
-    static void read(
+    private static void read(
             KafkaConsumer<byte[], byte[]> consumer, long count, Consumer<ConsumerRecord<byte[], byte[]>> taker) {
         long heardNanos = System.nanoTime();
         for (long left = count; left > 0; ) {
