@@ -251,6 +251,7 @@ final class Feed {
         stream.answer(
                 ((FetchResponse) connection.receive(TIMEOUT)).data(), (tap, partition) -> take(tap, partition, grown));
         // Only now, so that a follower's one fetch carries all of it.
+        grown.forEach(leader -> MirrorHooks.mirror().resting.stir(leader.partition()));
         grown.forEach(Leader::wakeReaders);
         backlog = leftBehind;
         idle = grown.isEmpty();

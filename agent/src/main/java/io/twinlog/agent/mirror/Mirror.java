@@ -37,6 +37,7 @@ public final class Mirror implements Component, Openings {
     final SourceLogs sourceLogs;
     final Cleaning cleaning;
     final Elections elections;
+    final RestingCopies resting;
     final EpochCheckpoints checkpoints = new EpochCheckpoints();
     final ProducerSnapshots snapshots = new ProducerSnapshots();
 
@@ -59,6 +60,7 @@ public final class Mirror implements Component, Openings {
         sourceLogs = new SourceLogs(broker);
         cleaning = new Cleaning(broker);
         elections = new Elections(broker, absences);
+        resting = new RestingCopies(broker);
         new Cutter(broker, absences, refills, inspections, repairs);
         new Reconciler(broker, absences, this::copies);
         broker.calls()
@@ -90,6 +92,7 @@ public final class Mirror implements Component, Openings {
                         "producer-snapshots",
                         ProducerSnapshots.EVERY,
                         () -> snapshots.renew(Logs.standbyReplicas(broker)));
+        broker.threads().repeat("resting-copies", Duration.ofSeconds(30), resting::tidy);
         broker.threads().repeat("absences", Duration.ofSeconds(5), absences::tidy);
         broker.threads().repeat("watermarks", Watermarks.EVERY, () -> Watermarks.raise(broker));
         broker.threads()
@@ -106,6 +109,9 @@ public final class Mirror implements Component, Openings {
 
     @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        if (delta.topicsDelta() != null || !view.links().equals(previous.links())) {
+            resting.reconsider();
+        }
         mirrors.entrySet().removeIf(entry -> {
             boolean over = !entry.getValue().serves(view.link(entry.getKey()));
             if (over) {

@@ -33,7 +33,7 @@ public final class MirrorHooks {
         return running == null ? null : Logs.linkOf(running.broker.view(), partition.topic());
     }
 
-    private static Mirror mirror() {
+    static Mirror mirror() {
         return Objects.requireNonNull(mirror);
     }
 

@@ -4,9 +4,17 @@ import java.util.Map;
 import kafka.cluster.Partition;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.requests.FetchRequest.PartitionData;
+import org.apache.kafka.server.purgatory.DelayedOperation;
+import org.apache.kafka.server.quota.ReplicaQuota;
 import org.apache.kafka.server.storage.log.FetchParams;
+import org.apache.kafka.server.storage.log.FetchPartitionData;
 import org.apache.kafka.storage.internals.log.FetchPartitionStatus;
 import org.jspecify.annotations.Nullable;
+import scala.Function1;
+import scala.Tuple2;
+import scala.collection.Seq;
+import scala.runtime.BoxedUnit;
 
 /**
  * A waiting fetch looks at all of its partitions whenever one of them wakes it. Mirroring changes many at once, which
@@ -21,6 +29,9 @@ public final class Wakes {
     public static @Nullable Partition begin(Partition partition) {
         Partition outer = WAKING.get();
         Mirror running = MirrorHooks.mirror;
+        if (running != null) {
+            running.resting.wake(partition);
+        }
         WAKING.set(running != null && Logs.linkOf(running.broker.view(), partition.topic()) != null ? partition : null);
         return outer;
     }
@@ -46,6 +57,43 @@ public final class Wakes {
                         == (fetch.isFromFollower()
                                 ? log.get().logEndOffset()
                                 : log.get().highWatermark());
+    }
+
+    /** Null if Kafka is to read every partition. */
+    public static FollowerSession.@Nullable Fetch narrow(
+            FetchParams params,
+            Seq<Tuple2<TopicIdPartition, PartitionData>> partitions,
+            ReplicaQuota quota,
+            Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond) {
+        Mirror running = MirrorHooks.mirror;
+        FollowerSession session = running != null && params.isFromFollower() ? running.resting.session() : null;
+        return session == null ? null : session.narrow(params, partitions, quota, respond);
+    }
+
+    @SuppressWarnings("UnusedVariable")
+    static final class Narrow {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.Argument(0) FetchParams params,
+                @Advice.Argument(value = 1, readOnly = false) Seq<Tuple2<TopicIdPartition, PartitionData>> partitions,
+                @Advice.Argument(2) ReplicaQuota quota,
+                @Advice.Argument(value = 3, readOnly = false)
+                        Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond) {
+            FollowerSession.Fetch fetch = narrow(params, partitions, quota, respond);
+            if (fetch != null) {
+                partitions = fetch.partitions;
+                respond = fetch;
+            }
+        }
+    }
+
+    static final class Wait {
+        @Advice.OnMethodExit
+        static void exit(@Advice.This DelayedOperation operation, @Advice.Argument(4) Object respond) {
+            if (respond instanceof FollowerSession.Fetch fetch) {
+                fetch.waitsIn(operation);
+            }
+        }
     }
 
     static final class Wake {
