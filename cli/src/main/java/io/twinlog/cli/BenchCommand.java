@@ -39,6 +39,14 @@ final class BenchCommand extends Narrated {
             description = "The pairs to run.")
     Set<Contender> contenders;
 
+    @Option(
+            names = "--steps",
+            paramLabel = "NAME",
+            split = ",",
+            defaultValue = "steady,lag,catch_up,first_copy,failover",
+            description = "What to measure.")
+    Set<Plan.Step> steps;
+
     @Option(names = "--brokers", paramLabel = "N", defaultValue = "3", description = "Of each cluster.")
     int brokers;
 
@@ -121,6 +129,7 @@ final class BenchCommand extends Narrated {
     void perform() throws IOException {
         Plan plan = new Plan(
                 contenders,
+                steps,
                 brokers,
                 partitions,
                 recordBytes,

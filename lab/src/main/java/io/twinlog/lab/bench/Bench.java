@@ -1,5 +1,6 @@
 package io.twinlog.lab.bench;
 
+import io.twinlog.lab.bench.Plan.Step;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,14 +39,17 @@ public final class Bench {
             Threads.each(pairs.values(), Pair::warmUp);
             measure();
             Pair twinlog = pairs.get(Contender.TWINLOG);
-            if (twinlog != null) {
+            if (twinlog != null && plan.steps().contains(Step.FIRST_COPY)) {
                 narrator.accept("Lag beside a first copy");
                 twinlog.figures.lagBesideFirstCopy().add(twinlog.lagBesideFirstCopy());
+                twinlog.checkAndDiscard();
             }
-            Threads.each(mirrored(), Pair::consume);
-            Threads.each(mirrored(), Pair::checkCopy);
-            narrator.accept("Killing the writers");
-            Threads.each(mirrored(), pair -> pair.figures.groups().addAll(pair.failOver()));
+            if (plan.steps().contains(Step.FAILOVER)) {
+                Threads.each(mirrored(), Pair::consume);
+                Threads.each(mirrored(), Pair::checkCopy);
+                narrator.accept("Killing the writers");
+                Threads.each(mirrored(), pair -> pair.figures.groups().addAll(pair.failOver()));
+            }
         } finally {
             Threads.each(pairs.values(), Pair::close);
         }
@@ -67,14 +71,16 @@ public final class Bench {
     }
 
     private void measure() {
-        for (int round = 1; round <= plan.rounds(); round++) {
+        for (int round = 1; round <= plan.rounds(Step.STEADY); round++) {
             narrator.accept("Steady traffic, round " + round);
             inTurn(round).forEach(pair -> pair.figures.steady().add(pair.steady()));
         }
-        narrator.accept("Lag");
-        mirrored().forEach(pair -> pair.figures.lag().add(pair.lag()));
+        if (plan.steps().contains(Step.LAG)) {
+            narrator.accept("Lag");
+            mirrored().forEach(pair -> pair.figures.lag().add(pair.lag()));
+        }
         Threads.each(pairs.values(), Pair::checkAndDiscard);
-        for (int round = 1; round <= plan.rounds(); round++) {
+        for (int round = 1; round <= plan.rounds(Step.CATCH_UP); round++) {
             narrator.accept("Catch-up, round " + round);
             inTurn(round).stream().filter(Pair::mirrors).forEach(pair -> {
                 pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add);

@@ -17,7 +17,7 @@ import java.util.function.ToDoubleFunction;
 
 /** The outcome of a benchmark. Ratios are Twinlog's median over the other's. */
 public record Comparison(Map<Contender, Figures> contenders, Map<String, Double> ratios) {
-    /** Catch-up is set against whichever setting of MirrorMaker did better. A ratio needs its contenders. */
+    /** Catch-up is set against whichever setting of MirrorMaker did better. A ratio needs its contenders and its step. */
     static Comparison of(Map<Contender, Figures> all) {
         ToDoubleFunction<Contender> speed = medians(all, Figures::catchUp, CatchUp::mbS);
         ToDoubleFunction<Contender> cost =
@@ -44,6 +44,7 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                     ratios.put(peer == MM2 ? "steady_cpu_ratio" : "steady_cpu_ratio_batched", over(added, peer)));
             ratios.put("produce_p99_ratio", over(p99, STOCK));
         }
+        ratios.values().removeIf(ratio -> ratio.isNaN());
         return new Comparison(all, ratios);
     }
 
@@ -75,7 +76,10 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
 
     private <T> void table(
             List<String> lines, String title, Function<Figures, List<T>> rounds, Function<T, String> cell) {
-        lines.add(title);
+        if (contenders.values().stream()
+                .anyMatch(figures -> !rounds.apply(figures).isEmpty())) {
+            lines.add(title);
+        }
         contenders.forEach((contender, figures) -> {
             if (!rounds.apply(figures).isEmpty()) {
                 lines.add("  %-12s %s"

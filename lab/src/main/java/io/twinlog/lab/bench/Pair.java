@@ -131,8 +131,10 @@ final class Pair implements AutoCloseable {
     void warmUp() {
         int turns = 3;
         for (int i = 0; i < turns; i++) {
-            catchUp(Math.min(WARM_UP_MB, plan.backlogMb()));
-            checkAndDiscard();
+            if (plan.steps().contains(Plan.Step.CATCH_UP)) {
+                catchUp(Math.min(WARM_UP_MB, plan.backlogMb()));
+                checkAndDiscard();
+            }
             producers.steady(plan.recordsPerS(), Math.max(1, plan.warmUpSeconds() / turns));
             awaitCopied();
         }

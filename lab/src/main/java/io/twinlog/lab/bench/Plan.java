@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  */
 public record Plan(
         Set<Contender> contenders,
+        Set<Step> steps,
         int brokers,
         int partitions,
         int recordBytes,
@@ -33,6 +34,15 @@ public record Plan(
         Path mirrorMakerLibs,
         List<String> jvmOptions,
         Map<String, String> agentSettings) {
+
+    /** What can be measured. */
+    public enum Step {
+        STEADY,
+        LAG,
+        CATCH_UP,
+        FIRST_COPY,
+        FAILOVER
+    }
 
     private static final int MAX_RECORDS = 200_000_000;
 
@@ -59,6 +69,11 @@ public record Plan(
                     "MirrorMaker 2's jars are not in " + mirrorMakerLibs
                             + "; run 'mvn -Dquick -f bench/mirrormaker package' in a checkout, or give --mirrormaker with Kafka's libs folder.");
         }
+    }
+
+    /** How often a step runs, if once is not enough. */
+    int rounds(Step step) {
+        return steps.contains(step) ? rounds : 0;
     }
 
     int recordsPerS() {
