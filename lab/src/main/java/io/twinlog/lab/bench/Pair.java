@@ -138,6 +138,12 @@ final class Pair implements AutoCloseable {
             producers.steady(plan.recordsPerS(), Math.max(1, plan.warmUpSeconds() / turns));
             awaitCopied();
         }
+        // The readers, and the standby's code that serves them, are cold too.
+        if (mirrors() && plan.steps().contains(Plan.Step.LAG)) {
+            lag();
+        } else if (plan.steps().contains(Plan.Step.LAG)) {
+            producers.steady(plan.recordsPerS(), LEAD_IN_S + plan.seconds());
+        }
     }
 
     /** No consumer runs meanwhile. */
