@@ -19,11 +19,14 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Which brokers and connections carry the records. */
+@TestMethodOrder(MethodOrderer.MethodName.class)
 class FetchPathIT {
     private static final int BROKERS = 3;
     private static final int BACKLOG = 1_000;
@@ -34,7 +37,7 @@ class FetchPathIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        sandbox = Sandbox.up(folder, new SandboxOptions().rttMs(60));
+        sandbox = Sandbox.up(folder, new SandboxOptions().rttMs(60).setting("broker.session.timeout.ms", "30000"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }
@@ -94,6 +97,24 @@ class FetchPathIT {
         eventually().until(() -> connections() == BROKERS);
         east.write(backlog, numbered("k", 20));
         awaitSameBytes(backlog);
+    }
+
+    @Test
+    void recordsThatOnlyTheStandbysLeaderHasCountAsLagInTimeToo() {
+        TopicPartition partition = east.create("unreplicated", Map.of(), 101, 102, 103);
+        east.write(partition, List.of("a=1"));
+        awaitSameBytes(partition);
+        sandbox.pause("west/203");
+        try {
+            east.write(partition, List.of("a=2"));
+            eventually()
+                    .until(() -> west.twinlog("status").findParents("lag_ms").stream()
+                            .anyMatch(lag -> lag.path("topic").asText().equals(partition.topic())
+                                    && lag.path("lag_ms").asLong() > 500));
+        } finally {
+            sandbox.resume("west/203");
+        }
+        awaitSameBytes(partition);
     }
 
     private static int connections() {

@@ -46,8 +46,15 @@ final class Copy {
     private volatile long sourceEnd;
     private volatile long sourceStart;
     private volatile LagClock lagClock = new LagClock(0, System.nanoTime());
+
+    /** The same for the high watermark: what only the leader has does not count as mirrored. */
+    private volatile LagClock replicatedClock = new LagClock(0, System.nanoTime());
+
     private volatile long retryAtNanos = System.nanoTime();
     private long retryNanos;
+
+    /** The log's end when the source was last heard. */
+    private long heardAt;
 
     private volatile long conflict = Alignment.Log.NO_CONFLICT;
 
@@ -119,7 +126,15 @@ final class Copy {
         conflict = Alignment.Log.NO_CONFLICT;
         compaction.aligned();
         state = State.FETCHING;
-        lagClock = new LagClock(leader.log().logEndOffset(), System.nanoTime());
+        long now = System.nanoTime();
+        lagClock = new LagClock(leader.log().logEndOffset(), now);
+        // A backlog keeps its age through an alignment that only finds it again.
+        if (!isBehind()
+                || aligned.source().highWatermark() < sourceEnd
+                || leader.log().logEndOffset() < heardAt) {
+            replicatedClock = new LagClock(leader.log().highWatermark(), now);
+            sourceEnd = 0;
+        }
         heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
     }
 
@@ -166,6 +181,7 @@ final class Copy {
     private void retry(@Nullable Trouble why) {
         trouble = why;
         state = State.WAITING;
+        owner.unsettle();
         retryAtNanos =
                 System.nanoTime() + (why != null && why.kind() == Trouble.Kind.FAULT ? FAULT_RETRY_NANOS : retryNanos);
         retryNanos = Math.max(FIRST_RETRY_NANOS, Math.min(retryNanos * 2, LAST_RETRY_NANOS));
@@ -178,7 +194,13 @@ final class Copy {
     }
 
     synchronized void heard(long start, long highWatermark) {
-        lagClock.heard(leader.log().logEndOffset(), highWatermark, System.nanoTime());
+        long now = System.nanoTime();
+        heardAt = leader.log().logEndOffset();
+        lagClock.heard(heardAt, highWatermark, now);
+        // Followers catch up unheard, so first note whether they have.
+        long replicated = leader.log().highWatermark();
+        replicatedClock.heard(replicated, sourceEnd, now);
+        replicatedClock.heard(replicated, highWatermark, now);
         sourceStart = start;
         sourceEnd = highWatermark;
     }
@@ -210,11 +232,13 @@ final class Copy {
         if (current == null || !current.feed().isAnswering() || !leader.leads()) {
             return new PartitionLag(name.topic(), name.partition(), null, null);
         }
-        long ms = TimeUnit.NANOSECONDS.toMillis(lagNanos(System.nanoTime()));
+        long end = sourceEnd;
+        long replicated = leader.log().highWatermark();
+        long nanos = replicated >= end
+                ? 0
+                : replicatedClock.lagNanos(replicated, System.nanoTime())
+                        + current.feed().queuedNanos();
         return new PartitionLag(
-                name.topic(),
-                name.partition(),
-                Math.max(0, sourceEnd - leader.log().highWatermark()),
-                ms);
+                name.topic(), name.partition(), Math.max(0, end - replicated), TimeUnit.NANOSECONDS.toMillis(nanos));
     }
 }

@@ -35,6 +35,7 @@ final class Feed {
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long CALM_REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long PREPARED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAX_IN_FLIGHT = 8;
@@ -55,7 +56,7 @@ final class Feed {
     private final Queue<Tap> arrivals = new ConcurrentLinkedQueue<>();
 
     private final FetchStream stream = new FetchStream();
-    private final AnswerSize size = new AnswerSize();
+    private final AnswerSize size;
 
     private final Deque<Sent> inFlight = new ArrayDeque<>();
 
@@ -64,11 +65,12 @@ final class Feed {
     private volatile long preparedUntilNanos = System.nanoTime();
     private volatile boolean prompt;
     private volatile boolean backlog;
+    private volatile long queuedNanos;
+    private volatile int parked;
     private long sentNanos = System.nanoTime() - paceNanos;
     private long reviewedNanos = System.nanoTime();
     private long roundTripNanos;
     private int answerBytes;
-    private int parked;
     private boolean idle;
     private boolean leftBehind;
 
@@ -80,6 +82,7 @@ final class Feed {
         this.lane = lane;
         this.endpoint = endpoint;
         this.width = width;
+        size = lane.forBacklog() ? AnswerSize.forBacklog() : new AnswerSize();
     }
 
     void start() {
@@ -132,6 +135,16 @@ final class Feed {
         return backlog;
     }
 
+    /** How long the last answer took beyond a round trip and any wait for records; its news was that old. */
+    long queuedNanos() {
+        return queuedNanos;
+    }
+
+    /** How many backlogs wait for the throttle or for local followers. */
+    int parked() {
+        return parked;
+    }
+
     boolean isAnswering() {
         return System.nanoTime() - heardNanos < SILENT_NANOS;
     }
@@ -159,6 +172,7 @@ final class Feed {
             trouble = Copy.Trouble.source(Futures.message(e));
         }
         prompt = false;
+        parked = 0;
         backlog = false;
         for (Tap tap : stream.taps()) {
             tap.release(trouble);
@@ -215,7 +229,8 @@ final class Feed {
         }
         long now = System.nanoTime();
         boolean spent = owner.throttle().isSpent(now);
-        if (now - reviewedNanos >= REVIEW_NANOS || (backlog && spent)) {
+        long pauseNanos = backlog || parked > 0 || lane.forBacklog() ? REVIEW_NANOS : CALM_REVIEW_NANOS;
+        if (now - reviewedNanos >= pauseNanos || (backlog && spent)) {
             reviewedNanos = now;
             stream.removeEnded();
             parked = stream.park(tap -> tap.isLive()
@@ -253,7 +268,11 @@ final class Feed {
         // Only now, so that a follower's one fetch carries all of it.
         grown.forEach(leader -> MirrorHooks.mirror().resting.stir(leader.partition()));
         grown.forEach(Leader::wakeReaders);
+        if (leftBehind && !backlog) {
+            owner.unsettle();
+        }
         backlog = leftBehind;
+        queuedNanos = Math.max(0, delayNanos - IDLE_IN_FLIGHT * TimeUnit.MILLISECONDS.toNanos(IDLE_WAIT_MS));
         idle = grown.isEmpty();
         size.answered(answerBytes, delayNanos);
         if (!lane.forBacklog() && !idle) {

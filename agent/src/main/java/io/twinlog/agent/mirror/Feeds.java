@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the {@link Feed} that serves each copy. Copies that keep up share as few as carry their rate, since requests
@@ -15,6 +16,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class Feeds {
     private static final int BACKLOG_LANES = 8;
+
+    /** Every recovery point and group offset waits for the shadows, so on a busy line they queue behind no records. */
+    private static final int SHADOW_LANE = -1;
+
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -58,38 +63,57 @@ final class Feeds {
         return feed(lane, route, System.nanoTime());
     }
 
-    /** Moves taps to the feeds that should serve them, each once its new feed can take it without a pause. */
-    synchronized void steer(List<Tap> taps, long nowNanos) {
-        if (stopped) {
-            return;
+    /**
+     * Moves taps to the feeds that should serve them, each once its new feed can take it without a pause. Returns
+     * whether nothing is about to move.
+     */
+    synchronized boolean steer(List<Tap> taps, long nowNanos) {
+        Map<Integer, List<Tap>> bySource =
+                taps.stream().collect(Collectors.groupingBy(tap -> tap.route().leader()));
+        boolean settled = true;
+        for (List<Tap> ofSource : stopped ? List.<List<Tap>>of() : bySource.values()) {
+            // A source gets its share of the lanes, so that their number does not grow with the sources.
+            settled &= steer(ofSource, (double) ofSource.size() / taps.size(), nowNanos);
         }
-        Map<Integer, Integer> counts = new HashMap<>();
-        taps.forEach(tap -> counts.merge(tap.route().leader(), 1, Integer::sum));
+        feeds.values()
+                .removeIf(feed ->
+                        nowNanos - usedNanos.getOrDefault(feed.lane(), nowNanos) > UNUSED_NANOS && retire(feed));
+        return settled;
+    }
+
+    private boolean steer(List<Tap> taps, double share, long nowNanos) {
+        int source = taps.get(0).route().leader();
+        int width = width(source, nowNanos).lanes(nowNanos);
+        int level = Math.min(width, (int) Math.ceil(share * Width.MOST));
         long limit = throttle.limit();
+        int backlog = (int) Math.min(
+                Math.max(level, Math.ceil(share * BACKLOG_LANES)),
+                limit > 0 ? limit / THROTTLED_LANE_BYTES_A_SECOND : Width.MOST);
+        boolean settled = true;
         for (Tap tap : taps) {
             Copy copy = tap.copy();
             Feed from = tap.feed();
-            int source = tap.route().leader();
-            // A source gets its share of the lanes, so that their number does not grow with the sources.
-            double share = (double) counts.getOrDefault(source, 0) / taps.size();
-            int level = Math.min(width(source, nowNanos).lanes(nowNanos), (int) Math.ceil(share * Width.MOST));
-            int backlog = (int) Math.min(
-                    Math.max(level, Math.ceil(share * BACKLOG_LANES)),
-                    limit > 0 ? limit / THROTTLED_LANE_BYTES_A_SECOND : Width.MOST);
-            boolean lags = (from.lane().forBacklog() || from.hasBacklog()) && copy.lagNanos(nowNanos) > BACKLOG_NANOS;
-            boolean away = copy.detour.isAway(lags, nowNanos) && backlog > 0;
-            Lane lane = new Lane(source, away, Math.floorMod(copy.serial, away ? backlog : level));
+            boolean suspect = from.lane().forBacklog() || from.hasBacklog();
+            boolean away = copy.detour.isAway(suspect && copy.lagNanos(nowNanos) > BACKLOG_NANOS, nowNanos);
+            Lane lane;
+            if (copy.shadow != null && (away || width > 1)) {
+                lane = new Lane(source, false, SHADOW_LANE);
+            } else if (away && backlog > 0) {
+                lane = new Lane(source, true, Math.floorMod(copy.serial, backlog));
+            } else {
+                lane = new Lane(source, false, Math.floorMod(copy.serial, level));
+            }
             usedNanos.put(from.lane(), nowNanos);
-            if (!lane.equals(from.lane()) && !from.isStopped()) {
+            boolean moves = !lane.equals(from.lane()) && !from.isStopped();
+            if (moves) {
                 Feed to = feed(lane, tap.route(), nowNanos);
                 if (to.prepare(nowNanos)) {
                     copy.move(tap, to);
                 }
             }
+            settled &= !moves && !from.hasBacklog();
         }
-        feeds.values()
-                .removeIf(feed ->
-                        nowNanos - usedNanos.getOrDefault(feed.lane(), nowNanos) > UNUSED_NANOS && retire(feed));
+        return settled;
     }
 
     private Feed feed(Lane lane, Sources.Route route, long nowNanos) {
@@ -113,6 +137,10 @@ final class Feeds {
     synchronized void stop() {
         stopped = true;
         feeds.values().forEach(Feed::stop);
+    }
+
+    int parked() {
+        return feeds.values().stream().mapToInt(Feed::parked).sum();
     }
 
     int count() {

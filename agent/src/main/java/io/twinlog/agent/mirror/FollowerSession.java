@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.link.Internal;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -49,34 +52,49 @@ public final class FollowerSession {
         Fetch fetch = new Fetch(params, quota, respond);
         latest = fetch;
         long now = System.nanoTime();
-        if (outdated.getAndSet(false) || now - wholeNanos > WHOLE_NANOS) {
+        boolean whole = outdated.getAndSet(false) || now - wholeNanos > WHOLE_NANOS;
+        if (whole) {
             wholeNanos = now;
             resting.clear();
         }
+        Deque<Tuple2<TopicIdPartition, PartitionData>> read = new ArrayDeque<>();
+        Map<TopicIdPartition, Rest> behind = new HashMap<>();
         for (var each = all.iterator(); each.hasNext(); ) {
             var wanted = each.next();
-            Rest rest = resting.get(wanted._1());
+            TopicIdPartition name = wanted._1();
+            Rest old = resting.get(name);
             // Kafka answers a fetch of nothing at once.
-            if (rest == null || fetch.partitions.isEmpty() || !rest.staysOutOf(fetch, wanted._2())) {
-                fetch.partitions.addOne(wanted);
-                rest(params.replicaId, wanted._1(), wanted._2());
+            if (old != null && !read.isEmpty() && old.staysOutOf(fetch, wanted._2())) {
+                continue;
             }
+            resting.remove(name);
+            Rest rest = watch(params.replicaId, name, wanted._2());
+            if (rest != null) {
+                (rest.isLevel() ? resting : behind).put(name, rest);
+            }
+            // Shadows wait for no backlog. But only the first with records may exceed its size, so others get that turn
+            // too.
+            if (rest != null && !whole && Internal.isTwinlogs(name.topic())) {
+                read.addFirst(wanted);
+            } else {
+                read.addLast(wanted);
+            }
+        }
+        for (var wanted : read) {
+            Rest rest = behind.get(wanted._1());
+            fetch.partitions.addOne(rest == null ? wanted : rest.withRoom(params.maxBytes / behind.size()));
         }
         return fetch;
     }
 
-    /** Lets a copy rest from the next request on, if the follower has all of it. */
-    private void rest(int follower, TopicIdPartition name, PartitionData asked) {
+    private @Nullable Rest watch(int follower, TopicIdPartition name, PartitionData asked) {
         Partition copy = copies.copy(name);
-        if (copy != null) {
-            Rest rest = new Rest(name, copy, asked);
-            copies.watch(follower, rest);
-            if (rest.isLevel()) {
-                resting.put(name, rest);
-                return;
-            }
+        if (copy == null) {
+            return null;
         }
-        resting.remove(name);
+        Rest rest = new Rest(name, copy, asked);
+        copies.watch(follower, rest);
+        return rest;
     }
 
     void reconsider() {
@@ -109,6 +127,21 @@ public final class FollowerSession {
         private boolean isLevel() {
             var log = copy.log();
             return log.isDefined() && log.get().logEndOffset() == asked.fetchOffset;
+        }
+
+        /** Lets a hot copy use the room in an answer that others leave. A follower appends a segment's size at most. */
+        private Tuple2<TopicIdPartition, PartitionData> withRoom(int bytes) {
+            var log = copy.log();
+            int room = log.isDefined() ? Math.min(bytes, log.get().config().segmentSize()) : 0;
+            return new Tuple2<>(
+                    name,
+                    new PartitionData(
+                            asked.topicId,
+                            asked.fetchOffset,
+                            asked.logStartOffset,
+                            Math.max(asked.maxBytes, room),
+                            asked.currentLeaderEpoch,
+                            asked.lastFetchedEpoch));
         }
 
         private boolean staysOutOf(Fetch fetch, PartitionData wanted) {

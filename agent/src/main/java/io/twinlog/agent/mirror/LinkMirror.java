@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class LinkMirror {
     private static final Logger LOG = LoggerFactory.getLogger(LinkMirror.class);
     private static final long TEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long SETTLED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
 
@@ -53,6 +54,10 @@ final class LinkMirror {
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
     private final AtomicBoolean bumping = new AtomicBoolean();
     private final AtomicBoolean relocating = new AtomicBoolean();
+
+    /** While every copy is fetched and stays where it is, they are looked at less often. */
+    private final AtomicBoolean settled = new AtomicBoolean();
+
     private volatile boolean stopped;
     private long relocatedNanos = System.nanoTime();
 
@@ -99,6 +104,12 @@ final class LinkMirror {
         LockSupport.unpark(thread);
     }
 
+    void unsettle() {
+        if (settled.getAndSet(false)) {
+            wake();
+        }
+    }
+
     Collection<Copy> copies() {
         return copies.values();
     }
@@ -106,19 +117,20 @@ final class LinkMirror {
     private void run() {
         while (!stopped) {
             Link link = broker.view().link(first.name());
+            boolean calm = false;
             try {
-                if (link != null && serves(link)) {
-                    tend(link);
-                }
+                calm = link != null && serves(link) && tend(link);
             } catch (RuntimeException e) {
                 leadersChanged.set(true);
                 LOG.warn("Mirroring of link {} will try again", first.name(), e);
             }
-            LockSupport.parkNanos(TEND_NANOS);
+            // Whatever happens after one calm pass is seen by the next, or clears the flag.
+            LockSupport.parkNanos(settled.getAndSet(calm) && calm ? SETTLED_NANOS : TEND_NANOS);
         }
     }
 
-    private void tend(Link link) {
+    /** Returns whether there was nothing to do. */
+    private boolean tend(Link link) {
         long now = System.nanoTime();
         throttle.setLimit(link.spec().throttleBytesPerSecond(), now);
         if (leadersChanged.getAndSet(false)) {
@@ -147,7 +159,7 @@ final class LinkMirror {
                 claimed.add(copy);
             }
         }
-        feeds.steer(fetching, now);
+        boolean calm = feeds.steer(fetching, now) && fetching.size() == copies.size() && unheard.isEmpty();
         if (!claimed.isEmpty()) {
             aligner.align(link, claimed);
         }
@@ -162,6 +174,7 @@ final class LinkMirror {
                             () -> relocate(link, unheard), broker.threads().workers())
                     .whenComplete((done, failure) -> relocating.set(false));
         }
+        return calm;
     }
 
     /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */

@@ -49,6 +49,7 @@ final class MirrorHealth {
         }
         report.figures().put("mirrored_bytes", mirror.fetchedBytes());
         report.figures().put("mirror_connections", (long) mirror.feeds().count());
+        report.figures().put("held_backlogs", (long) mirror.feeds().parked());
         report.figures().put("shadow_lag_records", shadowLag);
         if (!mirror.copies().isEmpty()) {
             String error = troubles.values().stream()

@@ -2,7 +2,6 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Phase;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import kafka.cluster.Partition;
@@ -30,7 +29,7 @@ final class RestingCopies {
     /** By partition and follower. */
     private final Map<TopicPartition, Map<Integer, FollowerSession.Rest>> rests = new ConcurrentHashMap<>();
 
-    private volatile boolean following;
+    private volatile boolean mirroring;
 
     RestingCopies(Broker broker) {
         this.broker = broker;
@@ -41,7 +40,7 @@ final class RestingCopies {
         FetchRequest fetch = (FetchRequest) request.body();
         if (fetch.isFromFollower()) {
             sessionId.set(
-                    following && !fetch.metadata().isFull() ? fetch.metadata().sessionId() : null);
+                    mirroring && !fetch.metadata().isFull() ? fetch.metadata().sessionId() : null);
         }
         return false;
     }
@@ -60,7 +59,7 @@ final class RestingCopies {
     @Nullable
     Partition copy(TopicIdPartition name) {
         Link link = Logs.linkOf(broker.view(), name.topic());
-        return link == null || link.phase() != Phase.FOLLOWING
+        return link == null || !link.phase().mirrors()
                 ? null
                 : Logs.partition(broker, name.topicPartition())
                         .filter(Partition::isLeader)
@@ -88,7 +87,7 @@ final class RestingCopies {
 
     /** A link or a leader has changed, so what rests may now be written by clients, or led elsewhere. */
     void reconsider() {
-        following = broker.links().stream().anyMatch(link -> link.phase() == Phase.FOLLOWING);
+        mirroring = broker.links().stream().anyMatch(link -> link.phase().mirrors());
         sessions.values().forEach(FollowerSession::reconsider);
     }
 

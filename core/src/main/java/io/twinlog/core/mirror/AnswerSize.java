@@ -10,10 +10,24 @@ public final class AnswerSize {
     static final int SMALLEST = 64 << 10;
 
     private static final int FIRST = 1 << 20;
-    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+    private final long promptNanos;
+    private final long queuedNanos;
     private int bytes = FIRST;
+
+    private AnswerSize(long promptMs) {
+        promptNanos = TimeUnit.MILLISECONDS.toNanos(promptMs);
+        queuedNanos = 3 * promptNanos;
+    }
+
+    public AnswerSize() {
+        this(250);
+    }
+
+    /** A backlog needs throughput, also where other traffic delays every answer, however small. */
+    public static AnswerSize forBacklog() {
+        return new AnswerSize(1_000);
+    }
 
     public int next(int limit) {
         bytes = Math.max(SMALLEST, Math.min(bytes, limit));
@@ -26,9 +40,9 @@ public final class AnswerSize {
 
     /** @param delayNanos from the request to its answer, less the round trip */
     public void answered(int answerBytes, long delayNanos) {
-        if (delayNanos > QUEUED_NANOS && answerBytes > SMALLEST) {
+        if (delayNanos > queuedNanos && answerBytes > SMALLEST) {
             bytes = Math.min(bytes, answerBytes / 2);
-        } else if (delayNanos < PROMPT_NANOS && answerBytes > bytes / 2) {
+        } else if (delayNanos < promptNanos && answerBytes > bytes / 2) {
             bytes = (int) Math.min(2L * bytes, Integer.MAX_VALUE);
         }
     }

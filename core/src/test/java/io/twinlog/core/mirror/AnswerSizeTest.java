@@ -2,6 +2,7 @@ package io.twinlog.core.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,17 @@ class AnswerSizeTest {
             size.answered(bytes, TimeUnit.SECONDS.toNanos(IN_FLIGHT) * bytes / bytesPerSecond);
         }
         return size.next(LIMIT);
+    }
+
+    @Test
+    void aBacklogsAnswersGrowAgainOnALineThatOthersCongest() {
+        AnswerSize size = AnswerSize.forBacklog();
+        size.timedOut();
+        Random random = new Random(1);
+        for (int i = 0; i < 50; i++) {
+            size.answered(size.next(LIMIT), TimeUnit.MILLISECONDS.toNanos(random.nextInt(250, 1_500)));
+        }
+        assertThat(size.next(LIMIT)).isEqualTo(LIMIT);
     }
 
     @Test
