@@ -136,12 +136,13 @@ final class Aligner {
         }));
         attach(link, aligned);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
-        List<Plan> saved = inParallel(changes, plan -> undone.put(plan, quarantine(link, plan)));
+        List<Plan> saved = inParallel(
+                changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
         refills.begin(link, sourceEnds(saved.stream().filter(Plan::copiesAgain)));
         attach(
                 link,
-                inParallel(saved, this::apply).stream()
+                inParallel(saved, repairs, this::apply).stream()
                         .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
                         .toList());
         owner.wake();
@@ -302,10 +303,10 @@ final class Aligner {
     }
 
     /** Returns the plans for which the step succeeded. */
-    private List<Plan> inParallel(List<Plan> plans, Consumer<Plan> step) {
+    private List<Plan> inParallel(List<Plan> plans, Executor threads, Consumer<Plan> step) {
         List<CompletableFuture<Boolean>> steps = plans.stream()
                 .map(plan -> CompletableFuture.supplyAsync(
-                        () -> orPostpone(List.of(plan.copy()), () -> step.accept(plan)), repairs))
+                        () -> orPostpone(List.of(plan.copy()), () -> step.accept(plan)), threads))
                 .toList();
         Iterator<Boolean> succeeded = Futures.await(Futures.all(steps)).iterator();
         return plans.stream().filter(plan -> succeeded.next()).toList();

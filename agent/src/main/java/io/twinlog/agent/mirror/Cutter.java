@@ -50,6 +50,7 @@ final class Cutter {
     private final Absences absences;
     private final Refills refills;
     private final Executor inspections;
+    private final Executor saves;
     private final Executor repairs;
 
     /** The cuts under way or made, for as long as their leader lasts. */
@@ -60,11 +61,12 @@ final class Cutter {
     /** @param releasedAt tells the cut of a topic that left the link from one after it came back; 0 in a flip */
     private record Attempt(Leader leader, long releasedAt) {}
 
-    Cutter(Broker broker, Absences absences, Refills refills, Executor inspections, Executor repairs) {
+    Cutter(Broker broker, Absences absences, Refills refills, Executor inspections, Executor saves, Executor repairs) {
         this.refills = refills;
         this.broker = broker;
         this.absences = absences;
         this.inspections = inspections;
+        this.saves = saves;
         this.repairs = repairs;
         broker.calls().serve(Steps.CutPartitions.class, Access.NODE, (call, caller) -> serve(call));
         broker.health().register(this::report);
@@ -103,11 +105,11 @@ final class Cutter {
         return CompletableFuture.supplyAsync(() -> findCut(link, leader), inspections)
                 .thenCompose(range -> range.suffixStart() < range.suffixEnd()
                         ? CompletableFuture.supplyAsync(
-                                () -> Optional.of(broker.service(Quarantine.class)
-                                        .save(link, leader.log(), range.suffixStart(), range.suffixEnd())),
-                                repairs)
-                        : CompletableFuture.completedFuture(Optional.<Suffix>empty()))
-                .thenApply(suffix -> finish(link, leader, suffix))
+                                        () -> broker.service(Quarantine.class)
+                                                .save(link, leader.log(), range.suffixStart(), range.suffixEnd()),
+                                        saves)
+                                .thenApplyAsync(saved -> finish(link, leader, Optional.of(saved)), repairs)
+                        : CompletableFuture.completedFuture(finish(link, leader, Optional.empty())))
                 .whenComplete((suffix, failure) -> {
                     if (failure == null) {
                         stuck.remove(leader);

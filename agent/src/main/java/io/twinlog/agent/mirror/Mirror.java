@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mirror implements Component, Openings {
     private static final int REPAIR_THREADS = 32;
+    /** They mostly wait for the quarantine's replicas, and share their appends. */
+    private static final int SAVE_THREADS = 512;
 
     final Broker broker;
     final SourceLogs sourceLogs;
@@ -45,6 +47,7 @@ public final class Mirror implements Component, Openings {
     private final Refills refills;
     private final Map<String, LinkMirror> mirrors = new ConcurrentHashMap<>();
     private final ExecutorService repairs = pool("repair", REPAIR_THREADS);
+    final ExecutorService saves = pool("save", SAVE_THREADS);
     private final ExecutorService inspections =
             pool("cut", Math.min(8, Runtime.getRuntime().availableProcessors()));
 
@@ -61,7 +64,7 @@ public final class Mirror implements Component, Openings {
         cleaning = new Cleaning(broker);
         elections = new Elections(broker, absences);
         resting = new RestingCopies(broker);
-        new Cutter(broker, absences, refills, inspections, repairs);
+        new Cutter(broker, absences, refills, inspections, saves, repairs);
         new Reconciler(broker, absences, this::copies);
         broker.calls()
                 .serve(
@@ -138,6 +141,7 @@ public final class Mirror implements Component, Openings {
     public void stop() {
         mirrors.values().forEach(LinkMirror::stop);
         repairs.shutdown();
+        saves.shutdown();
         inspections.shutdown();
     }
 

@@ -18,7 +18,7 @@ final class Journal {
     }
 
     void put(String key, Object value) {
-        topic.append(0, List.of(new LogCalls.Entry(key, Packet.write(value))));
+        topic.append(0, new LogCalls.Entry(key, Packet.write(value)));
     }
 
     void remove(String key) {

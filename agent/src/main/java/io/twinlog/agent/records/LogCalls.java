@@ -46,7 +46,11 @@ final class LogCalls {
     record LogBytes(byte[] batches, long logStart, long highWatermark, boolean lost) {}
 
     /** @param value null for a tombstone */
-    record Entry(String key, byte @Nullable [] value) {}
+    record Entry(String key, byte @Nullable [] value) {
+        int bytes() {
+            return key.length() + (value == null ? 0 : value.length);
+        }
+    }
 
     record AppendLog(String topic, int partition, List<Entry> entries) implements Call<Appended> {}
 

@@ -10,18 +10,25 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** A compacted topic of Twinlog's own, replicated like the cluster's group offsets. Nothing in it expires. */
 final class OwnTopic {
+    private static final int MOST_SHARED_BYTES = 128 << 10;
+
     private final Broker broker;
     private final String name;
     private final int partitions;
+    private final List<SharedAppends> shared;
 
     OwnTopic(Broker broker, String suffix, int partitions) {
         this.broker = broker;
         this.name = Internal.PREFIX + "_" + suffix;
         this.partitions = partitions;
+        shared = IntStream.range(0, partitions)
+                .mapToObj(partition -> new SharedAppends(entries -> append(partition, entries)))
+                .toList();
     }
 
     String name() {
@@ -62,6 +69,19 @@ final class OwnTopic {
                         Address.CONTROLLER,
                         new ControllerCalls.CreateOwnTopic(name, partitions, replicas, settings),
                         LogCalls.TIMEOUT);
+    }
+
+    /** Blocks until the entry is replicated, and returns its offset. Release 0.1.0 reads only a batch's first piece. */
+    long append(int partition, LogCalls.Entry entry) {
+        if (entry.bytes() > MOST_SHARED_BYTES || broker.view().protocol() < 2) {
+            return append(partition, List.of(entry));
+        }
+        try {
+            return shared.get(partition).append(entry);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new NoAnswer("the broker is stopping");
+        }
     }
 
     /** Blocks until the entries are replicated, and returns the offset of the first. */

@@ -17,7 +17,6 @@ import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Packet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -51,6 +51,8 @@ final class QuarantineStore implements Quarantine {
 
     /** The saves that have failed or are under way, by their range's ID. */
     private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
+
+    private final Semaphore memory = new Semaphore(Attempt.MEMORY_BYTES, true);
 
     QuarantineStore(Broker broker, OwnTopic pieces, Journal index) {
         this.broker = broker;
@@ -88,7 +90,8 @@ final class QuarantineStore implements Quarantine {
         Saved saved = ranges.get(id).orElseGet(() -> {
             Attempt attempt = attempts.computeIfAbsent(
                     id,
-                    absent -> new Attempt(id, pieces, Math.floorMod(source.hashCode(), pieces.partitions()), start));
+                    absent -> new Attempt(
+                            id, pieces, memory, Math.floorMod(source.hashCode(), pieces.partitions()), start));
             attempt.copy(log, end);
             return new Saved(
                     id,
@@ -155,11 +158,11 @@ final class QuarantineStore implements Quarantine {
                         LogCalls.leaderOf(broker, pieces.name(), partition),
                         new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0, true),
                         LogCalls.TIMEOUT));
-        Iterator<Record> records = MemoryRecords.readableRecords(ByteBuffer.wrap(read.batches()))
-                .records()
-                .iterator();
-        return Optional.ofNullable(records.hasNext() ? records.next() : null)
-                .filter(record -> record.offset() == offset && record.hasValue());
+        return Utils.toList(MemoryRecords.readableRecords(ByteBuffer.wrap(read.batches()))
+                        .records())
+                .stream()
+                .filter(record -> record.offset() == offset && record.hasValue())
+                .findFirst();
     }
 
     private Listing purge(Set<String> ids) {
