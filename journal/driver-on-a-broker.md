@@ -37,7 +37,7 @@ The driver is the live broker with the lowest ID, which needs no election of our
   Every broker now reopens a link that is still paused after the timeout; the compare-and-set makes that safe against the handover.
 
 - **Only the driver talks to the witness.** Isolating just the standby's driver from the other sites left it the driver, and no failover could
-  start. It now goes through the next broker after a failure (`WitnessRoute`). Its calls to the other cluster have no such detour yet.
+  start. It now goes through the next broker after a failure (`WitnessRoute`). Its calls to the other cluster have [a detour](cut-off-brokers.md) too.
 
 ## Cost
 

@@ -57,3 +57,18 @@ last batch, and a retry of an earlier one would no longer be seen as a duplicate
 The cut of 2,148 idle partitions took 2.0 to 2.1 s in every run. We first suspected a wait for followers. Thread dumps
 showed that we woke readers for every partition, changed or not, and that each wake made a parked follower fetch scan all of
 its partitions. Waking only for changed logs brought the cut to 45 to 81 ms.
+
+## Saving suffixes
+
+One rejoin on `wide` spent 81 s in `partitions`. The broker that had started first led most partitions, and 657 of them had a suffix.
+Each suffix waited for two replicated appends of its own, its records and its index entry, 32 suffixes at a time. An append takes
+up to seconds while the followers truncate. A failover's cuts take the same way.
+
+| Option | Verdict |
+|---|---|
+| More threads alone | Each append holds a connection, and every index entry goes to one broker: 48 x 512 sockets there |
+| One call that saves many ranges | The callers handle each partition's failure apart, and would all have had to change |
+| 512 threads that share appends, with 32 MB read ahead at most | Chosen. One append to a partition is on its way, and small entries gather behind it |
+
+In the next run, 840 suffixes, 486 of them on one broker, took 5.0 s. Both runs were at a load average of about 100. Release 0.1.0 reads
+only the first piece of a batch, so nothing is shared until every node is upgraded.

@@ -74,3 +74,26 @@ One machine with 32 cores and a load average near 80, 2 x 3 brokers, 120 empty p
 | Switchover, fence stored to open stored, six in a row | 524 to 643 ms |
 | Of which the standby's catch-up call | 171 to 212 ms |
 | Failover, seal stored to open stored, once | 4,197 ms; the cuts and the settling took 121 ms inside the wait |
+
+## Waiting from the last grant
+
+A failover waited a whole lease from its seal, though by the time that an operator acts, a dead region has held none for minutes. The
+starting design had tried the shortcut as a weakened rule, "the last grant in memory", and got two writers, because a restart loses the
+memory. The cure is to count a grantor's own start as a grant.
+
+| Who remembers the standby's last grant | Verdict |
+|---|---|
+| Each broker, which the driver asks after the seal | One silent broker means the whole wait, and one that was unregistered meanwhile is missed. |
+| The metadata log | A record for each grant, and a time from another clock. |
+| The controller, as the last read that showed the link mirroring | Chosen. Every grant rests on such a read, those of release 0.1.0 too. Other reads only lengthen the wait. |
+
+The witness answers a seal with the time since it last granted to the other cluster. It must tell the two apart, since the new writer's
+brokers ask for leases during the wait. Each time is a duration on one clock, so the 2% margin covers it as before.
+
+On `wide`, with the command given at once after the kill, the wait fell from 4,080 ms to 3,065 and 2,532. In the simulation a region that
+died a lease ago is replaced in under 0.5 s. The cuts used to hide behind the wait and now set the time, which led to
+[shared appends](flip-disk-work.md#saving-suffixes).
+
+The one weakened rule became four: either grantor forgets its past, or only one is waited out. "A new controller forgets" was not found in
+20,000 seeds, since it needs the witness lost first, then the line, then the controller. With a fault that loses lines in turn, 5 of 4,000
+seeds give two writers.
