@@ -182,7 +182,7 @@ class OneWriterIT {
         sandbox.roundTrip(writer, standby, Duration.ZERO);
 
         assertThat(sandbox.twinlog(writer, "status").path("phase").asText()).isEqualTo("REJOINING");
-        assertThat(sandbox.run(writer, "failover").stderr()).contains("--vouch-peer-dead");
+        assertThat(sandbox.run(writer, "failover").stderr()).contains("still rejoining", "--vouch-peer-dead");
         JsonNode report = sandbox.twinlog(writer, "failover", "--vouch-peer-dead");
 
         assertThat(report.path("suffixes")).isEmpty();

@@ -124,7 +124,11 @@ final class FlipOrders {
 
     /** Why only the operator's word could make this failover safe. */
     private CompletableFuture<Optional<String>> failoverObstacle(Link link) {
-        if (link.phase().mirrors() && !link.state().promotable()) {
+        if (link.phase() == Phase.REJOINING) {
+            return completedFuture(Optional.of("this cluster is still rejoining after its switchover (wait until "
+                    + "'twinlog status' shows it promotable), and may lack much that was written since"));
+        }
+        if (link.phase() == Phase.FOLLOWING && !link.state().promotable()) {
             return completedFuture(Optional.of("its writer has not armed this standby"));
         }
         return pilots.contacts(link).tellWitness(link).handle((standing, failure) -> {
