@@ -1,7 +1,8 @@
 # Taking and storing recovery points
 
 The starting point was a model of the protocol: hold commit markers, wait for those in flight, note every log end,
-check epochs. It left open who remembers what, and what a round costs at 12,000 partitions.
+check epochs. It left open who remembers what, and what a round costs at 12,000 partitions. Most points now
+[need no round](points-without-a-hold.md).
 
 ## The standby asks, and the writer remembers nothing
 
