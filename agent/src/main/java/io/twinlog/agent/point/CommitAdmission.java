@@ -123,7 +123,7 @@ final class CommitAdmission {
         Logs.find(log, start, end, batch -> {
             if (batch.producerId() == call.producerId()) {
                 OffsetRecords.forEach(
-                        batch, (key, offset) -> owners.add(OffsetAdmission.owner(view, key.group(), key.topic())));
+                        batch, (key, value) -> owners.add(OffsetAdmission.owner(view, key.group(), key.topic())));
             }
             return false;
         });

@@ -3,7 +3,7 @@ package io.twinlog.agent.point;
 import io.twinlog.core.point.PointCalls.Input;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -22,11 +22,12 @@ final class OffsetRecords {
         List<Input> inputs = new ArrayList<>();
         forEach(
                 batch,
-                (key, offset) -> inputs.add(new Input(log, batch.producerId(), key.topic(), key.partition(), offset)));
+                (key, value) -> inputs.add(new Input(
+                        log, batch.producerId(), key.topic(), key.partition(), value.offset(), value.leaderEpoch())));
         return inputs;
     }
 
-    static void forEach(RecordBatch batch, ObjLongConsumer<OffsetCommitKey> visitor) {
+    static void forEach(RecordBatch batch, BiConsumer<OffsetCommitKey, OffsetCommitValue> visitor) {
         if (!batch.isTransactional() || batch.isControlBatch()) {
             return;
         }
@@ -35,7 +36,7 @@ final class OffsetRecords {
             if (entry.key() instanceof OffsetCommitKey key
                     && entry.value() != null
                     && entry.value().message() instanceof OffsetCommitValue value) {
-                visitor.accept(key, value.offset());
+                visitor.accept(key, value);
             }
         }
     }

@@ -102,10 +102,13 @@ public interface PointCalls {
     /** @param inputs null if they cannot be told */
     record Inputs(@Nullable List<Input> inputs) {}
 
-    /** @param log the partition of the offsets log that it is in */
-    record Input(int log, long producerId, String topic, int partition, long offset) {
+    /**
+     * @param log the partition of the offsets log that it is in
+     * @param leaderEpoch of the last record read, if the consumer said
+     */
+    record Input(int log, long producerId, String topic, int partition, long offset, int leaderEpoch) {
         public Input at(long otherOffset) {
-            return new Input(log, producerId, topic, partition, otherOffset);
+            return new Input(log, producerId, topic, partition, otherOffset, -1);
         }
     }
 

@@ -221,6 +221,7 @@ final class PointFinder {
                                     .filter(entry -> !lanes.isPast(partition, entry.producerId(), entry.before()))
                                     .toList(),
                             stretch.end(),
+                            stretch.clearedEpoch(),
                             stretch.barred()));
         }
 
@@ -309,7 +310,7 @@ final class PointFinder {
             Set<PartitionId> now = new HashSet<>(unreadable);
             now.removeIf(partition ->
                     !selection.awaited().contains(partition) && !Layout.isLog(partition, Shadow.TRANSACTIONS));
-            now.addAll(selection.miscounted());
+            now.addAll(selection.doubtful());
             // A marker that was here before a time by which every commit is kept can be of none.
             selection.leftOut(true).stream()
                     .filter(marker -> !Layout.isLog(marker.partition())

@@ -61,7 +61,7 @@ final class Selection {
 
     private final Map<Writer, Deque<Slot>> unclaimed = new HashMap<>();
     private final Set<PartitionId> awaited = new HashSet<>();
-    private final Set<PartitionId> miscounted = new HashSet<>();
+    private final Set<PartitionId> doubtful = new HashSet<>();
 
     /** @param stretches from one point; of the coordinators' logs, without the entries that their lanes have passed */
     Selection(Layout layout, Map<PartitionId, Stretch> stretches) {
@@ -153,9 +153,9 @@ final class Selection {
         return awaited;
     }
 
-    /** Where a marker is not of the commit that the count gives it. */
-    Set<PartitionId> miscounted() {
-        return miscounted;
+    /** Where a marker is not of the commit that the count gives it, or an input is of an epoch that no round has seen. */
+    Set<PartitionId> doubtful() {
+        return doubtful;
     }
 
     private void chain(PartitionId name, Slot slot) {
@@ -176,7 +176,7 @@ final class Selection {
                     } else if (marker.entry.producerEpoch() == slot.entry.producerEpoch()) {
                         marker.owner = slot.owner;
                     } else {
-                        miscounted.add(partition);
+                        doubtful.add(partition);
                         await(slot.owner, topic, partition);
                     }
                 }));
@@ -187,7 +187,12 @@ final class Selection {
         Input input = Objects.requireNonNull(slot.entry.input());
         PartitionId partition = layout.find(input.topic(), input.partition());
         Stretch read = partition == null ? null : stretches.get(partition);
-        if (read == null || read.end().stableOffset() < input.offset()) {
+        // After an unclean election the offset may name other records than those that are here.
+        boolean elected = read != null && input.leaderEpoch() > read.clearedEpoch();
+        if (elected) {
+            doubtful.add(partition);
+        }
+        if (read == null || elected || read.end().stableOffset() < input.offset()) {
             await(slot.owner, input.topic(), partition);
             return;
         }

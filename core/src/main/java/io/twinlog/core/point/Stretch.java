@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * What the standby has replicated of one partition beyond its mark.
  *
  * @param end where the reading stopped; its stable offset leaves out the transactions of the entries
+ * @param clearedEpoch the last of the writer's epochs that could be read
  * @param barred whether it stopped at something that only a round can get past
  */
-public record Stretch(PartitionId partition, List<Entry> entries, Mark end, boolean barred) {
+public record Stretch(PartitionId partition, List<Entry> entries, Mark end, int clearedEpoch, boolean barred) {
     /**
      * A commit marker; or a commit's completion, in a transaction log; or an offset in a transaction, in an offsets log.
      *

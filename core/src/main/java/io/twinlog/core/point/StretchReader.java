@@ -94,11 +94,14 @@ public final class StretchReader {
         if (Layout.isLog(led.partition(), Shadow.TRANSACTIONS) && !addCommits()) {
             return nothing();
         }
-        return new Stretch(led.partition(), entries, new Mark(offset, epoch, Math.min(stable, offset)), barred);
+        return new Stretch(
+                led.partition(), entries, new Mark(offset, epoch, Math.min(stable, offset)), led.leaderEpoch(), barred);
     }
 
+    /** It vouches for no input, since other records may now lie below the mark. */
     private Stretch nothing() {
-        return new Stretch(led.partition(), List.of(), since, true);
+        return new Stretch(
+                led.partition(), List.of(), new Mark(since.offset(), since.leaderEpoch(), 0), led.leaderEpoch(), true);
     }
 
     private boolean isFull() {

@@ -53,10 +53,11 @@ class PointCallsTest {
                         PARTITION,
                         List.of(
                                 new Stretch.Entry(MARK, 2, 7, commit, null),
-                                new Stretch.Entry(MARK, 4, 0, null, new Input(3, 4, "orders", 1, 7))),
+                                new Stretch.Entry(MARK, 4, 0, null, new Input(3, 4, "orders", 1, 7, 5))),
                         MARK,
+                        5,
                         true))),
-                new Inputs(List.of(new Input(3, 4, "orders", 1, 7))),
+                new Inputs(List.of(new Input(3, 4, "orders", 1, 7, 5))),
                 new AwaitMarks("main", List.of(new Target(PARTITION, MARK.position()))),
                 new Reached(List.of(0, 2)),
                 new Released(true),

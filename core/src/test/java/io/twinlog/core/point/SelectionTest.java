@@ -34,7 +34,7 @@ class SelectionTest {
     @Test
     void leavesOutACommitThatReadPastATransactionWhoseMarkerHasNotArrived() {
         arrived(LOG, END, commit(5, 7, Map.of("linked", List.of(1), Shadow.OFFSETS.sourceTopic(), List.of(0))));
-        arrived(OFFSETS, END, new Entry(at(3), 7, 0, null, new Input(0, 7, "linked", 0, 41)), marker(4, 7, 0));
+        arrived(OFFSETS, END, new Entry(at(3), 7, 0, null, new Input(0, 7, "linked", 0, 41, -1)), marker(4, 7, 0));
         arrived(SECOND, END, marker(20, 7, 0));
 
         arrived(FIRST, 40);
@@ -45,6 +45,17 @@ class SelectionTest {
     }
 
     @Test
+    void doubtsAnInputThatWasReadAfterAnElection() {
+        arrived(OFFSETS, END, new Entry(at(3), 7, 0, null, new Input(0, 7, "linked", 0, 41, 1)));
+        arrived(FIRST, END);
+
+        Selection selection = select();
+
+        assertThat(selection.keepsAny()).isFalse();
+        assertThat(selection.doubtful()).containsExactly(FIRST);
+    }
+
+    @Test
     void doesNotTakeTheMarkerOfALaterProducerEpoch() {
         arrived(LOG, END, commit(5, 7, Map.of("linked", List.of(0))));
         arrived(FIRST, END, marker(20, 7, 1));
@@ -52,7 +63,7 @@ class SelectionTest {
         Selection selection = select();
 
         assertThat(selection.keepsAny()).isFalse();
-        assertThat(selection.miscounted()).containsExactly(FIRST);
+        assertThat(selection.doubtful()).containsExactly(FIRST);
     }
 
     @Test
@@ -71,7 +82,7 @@ class SelectionTest {
     }
 
     private void arrived(PartitionId partition, long stableOffset, Entry... entries) {
-        stretches.put(partition, new Stretch(partition, List.of(entries), new Mark(END, 0, stableOffset), false));
+        stretches.put(partition, new Stretch(partition, List.of(entries), new Mark(END, 0, stableOffset), 0, false));
     }
 
     private static Entry commit(long offset, long producerId, Map<String, List<Integer>> partitions) {

@@ -1,6 +1,7 @@
 package io.twinlog.core.point;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -17,6 +18,8 @@ final class SimTransaction {
     /** The offsets that it commits. */
     final Map<SimLog, Integer> inputs;
 
+    private final Map<SimLog, Integer> inputEpochs = new HashMap<>();
+
     boolean written;
     /** Whether the writer's own unclean election took a part of it. */
     boolean damaged;
@@ -32,12 +35,18 @@ final class SimTransaction {
         this.partitions = partitions;
         this.reads = reads;
         this.inputs = inputs;
+        inputs.forEach((log, offset) -> inputEpochs.put(log, log.markAt(offset).leaderEpoch()));
     }
 
     List<PointCalls.Input> committedOffsets() {
         return inputs.entrySet().stream()
                 .map(read -> new PointCalls.Input(
-                        0, producer, read.getKey().topic, read.getKey().id.index(), read.getValue()))
+                        0,
+                        producer,
+                        read.getKey().topic,
+                        read.getKey().id.index(),
+                        read.getValue(),
+                        inputEpochs.getOrDefault(read.getKey(), -1)))
                 .sorted(Comparator.comparing(PointCalls.Input::topic))
                 .toList();
     }
