@@ -73,9 +73,10 @@ final class StandbyPoints {
             Duration age = progress.age();
             if (age != null && age.toMillis() > SLOW_MS) {
                 LOG.info(
-                        "The recovery point is slow: link={} ageMs={} stagesMs={}",
+                        "The recovery point is slow: link={} ageMs={} round={} stagesMs={}",
                         each.last.name(),
                         age.toMillis(),
+                        progress.round(),
                         progress.stagesMs());
             }
         });

@@ -143,7 +143,12 @@ final class PointFinder {
                 .toList();
     }
 
-    private void measureKnot(Selection selection) {
+    /** @param partial whether a leader did not answer. What it holds would otherwise seem new in the next pass. */
+    private void measureKnot(Selection selection, boolean partial) {
+        if (partial) {
+            knot = Duration.ZERO;
+            return;
+        }
         long now = standby.loop().nanos();
         Map<Place, Long> since = new HashMap<>();
         long[] longest = new long[2];
@@ -278,7 +283,7 @@ final class PointFinder {
             Selection selection = new Selection(layout, stretches);
             Map<PartitionId, Mark> marks = selection.marks();
             Map<PartitionId, Mark> behind = selection.behind();
-            measureKnot(selection);
+            measureKnot(selection, !asking.isEmpty());
             noteUnreadable(selection);
             boolean keepsAny = selection.keepsAny();
             interval = keepsAny || !leftOutSince.isEmpty()

@@ -9,11 +9,13 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.PointCalls.TakePoint;
+import io.twinlog.core.point.RoundSchedule.Cause;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -52,6 +54,7 @@ public final class PointFollower {
      * @param age of the oldest commit that a failover would not keep, at most; null if that is not known
      * @param restAge the same, leaving out the partitions that are held back
      * @param stagesMs how long each step of the last point took
+     * @param round why the last round was asked for, if it was recent
      * @param obstacles what has held up commits for a while, in words
      * @param heldBack the partitions of those commits
      */
@@ -60,6 +63,7 @@ public final class PointFollower {
             @Nullable Duration restAge,
             long heldMs,
             Map<String, Long> stagesMs,
+            String round,
             List<String> obstacles,
             Set<PartitionId> heldBack,
             @Nullable String lastError) {}
@@ -78,6 +82,7 @@ public final class PointFollower {
     private long sweptAtNanos;
     private Duration lastRound = Duration.ZERO;
     private Map<String, Long> stagesMs = Map.of();
+    private Cause cause = Cause.START;
     private @Nullable String lastError;
 
     public PointFollower(Standby standby, int generation) {
@@ -149,6 +154,7 @@ public final class PointFollower {
                 stored == null ? null : Duration.ofNanos(now - stored.restNanos()),
                 recent ? schedule.heldMs() : 0,
                 stages,
+                recent ? cause.name().toLowerCase(Locale.ROOT) : "none",
                 behind ? obstacles() : List.of(),
                 behind ? keeper.pending().heldBack() : Set.of(),
                 error());
@@ -197,12 +203,13 @@ public final class PointFollower {
         freshness();
         boolean finding = writerClears && standby.isUpToDate();
         boolean refresh = hasBase && now - refreshedAtNanos >= REFRESH.toNanos();
-        boolean needed = !finding || finder.clearances().isEmpty() || schedule.isNeeded();
-        if (link.spec().paused() || schedule.isResting() || !needed) {
-            lastError = needed ? lastError : null;
+        Cause need = !finding ? Cause.OLD_NODE : finder.clearances().isEmpty() ? Cause.START : schedule.need();
+        if (link.spec().paused() || schedule.isResting() || need == null) {
+            lastError = need == null ? null : lastError;
             standby.loop().schedule(LOOK_AGAIN, this::ask);
             return;
         }
+        cause = need;
         rebase(link);
         TakePoint call = request(link, finding, refresh);
         standby.network()

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when the finder needs a round, which holds the writer's commits, and how long they then run free. */
 final class RoundSchedule {
@@ -21,6 +22,15 @@ final class RoundSchedule {
 
     /** A round cannot make records arrive, but it settles those that never will, and names what is stuck. */
     private static final Duration STANDSTILL = Duration.ofSeconds(2);
+
+    enum Cause {
+        START,
+        OLD_NODE,
+        BARRED,
+        KNOT,
+        STANDSTILL,
+        UNMARKED
+    }
 
     private final Standby standby;
     private final PointFinder finder;
@@ -66,13 +76,21 @@ final class RoundSchedule {
         return sinceRound().compareTo(rest) < 0 && !gauge.isQuiet();
     }
 
-    boolean isNeeded() {
+    /** Why the finder needs a round now; null if it does not. */
+    @Nullable
+    Cause need() {
         Duration since = sinceRound();
-        return (!finder.barred().isEmpty() && since.compareTo(ARRIVAL) >= 0)
-                || finder.knot().compareTo(KNOT.plusMillis(heldMs)) > 0
-                || gauge.standstill().compareTo(STANDSTILL) > 0
-                || (since.compareTo(PointFollower.SWEEP) >= 0 && !gone.containsAll(finder.unswept()))
-                || (since.compareTo(ARRIVAL) >= 0 && hasNewcomers());
+        if (since.compareTo(ARRIVAL) >= 0 && !finder.barred().isEmpty()) {
+            return Cause.BARRED;
+        }
+        if (finder.knot().compareTo(KNOT.plusMillis(heldMs)) > 0) {
+            return Cause.KNOT;
+        }
+        if (gauge.standstill().compareTo(STANDSTILL) > 0) {
+            return Cause.STANDSTILL;
+        }
+        boolean unswept = since.compareTo(PointFollower.SWEEP) >= 0 && !gone.containsAll(finder.unswept());
+        return unswept || (since.compareTo(ARRIVAL) >= 0 && hasNewcomers()) ? Cause.UNMARKED : null;
     }
 
     /** Whether some partition has yet to join the point. */
