@@ -29,7 +29,7 @@ record AbortCheck(Evidence evidence) implements Check {
             Ended end = evidence.ended().get(first.transaction());
             if (end != null
                     && begun.add(first.transaction())
-                    && !partition.tears.torn(end)
+                    && !partition.torn(end.transaction())
                     && !partition.expired(first.offset())) {
                 evidence.timeline().flips().stream()
                         .filter(flip -> end.beganUs() < flip.endUs()

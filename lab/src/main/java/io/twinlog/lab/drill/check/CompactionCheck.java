@@ -84,6 +84,7 @@ final class CompactionCheck implements Check {
 
     private Survival survival(PartitionHistory partition, Sent sent) {
         if (partition.tears.discarded(sent)
+                || sent.offset() >= partition.hangsFrom
                 || partition.torn(sent.transaction())
                 || sent.doneUs() > evidence.timeline().endUs()) {
             return Survival.MAYBE;

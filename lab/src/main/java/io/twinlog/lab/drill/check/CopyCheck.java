@@ -42,7 +42,8 @@ record CopyCheck(Evidence evidence) implements Check {
         Stopped stop = partition.stops.get(reader);
         if (stop == null) {
             partition.report(Rule.STEPS_DONE, reader + " left no record; is a shard's directory missing?");
-        } else if (stop.position() < stop.logEnd()) {
+        } else if (stop.position() < stop.logEnd()
+                && (rule != Rule.NO_HANGING_TRANSACTION || stop.position() < partition.hangsFrom)) {
             partition.report(
                     rule,
                     reader + " got no further than offset " + stop.position() + " of the writer's " + stop.logEnd());

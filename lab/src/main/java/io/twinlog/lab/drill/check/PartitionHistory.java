@@ -17,10 +17,12 @@ import io.twinlog.lab.drill.record.Event.Unanswered;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Everything recorded about one partition, and what the last writer's log ended up holding. */
 final class PartitionHistory {
@@ -43,6 +45,10 @@ final class PartitionHistory {
     /** The final log as a read-committed consumer sees it. */
     final Log visible;
 
+    /** Kafka leaves a transaction whose marker an unclean election discarded open until its producer next writes here. */
+    final long hangsFrom;
+
+    private final Set<Long> behindHang = new HashSet<>();
     private final Evidence evidence;
     private final Map<Long, Long> sharedBelow = new HashMap<>();
 
@@ -74,6 +80,15 @@ final class PartitionHistory {
         Site writer = evidence.timeline().lastWriter();
         this.log = finalLog(writer, false);
         this.visible = transactional ? finalLog(writer, true) : log;
+        this.hangsFrom = Optional.ofNullable(stops.get(finalReader(writer, true)))
+                .flatMap(stop -> log.at(stop.position()))
+                .filter(first -> torn(first.transaction()))
+                .map(Read::offset)
+                .orElse(Long.MAX_VALUE);
+        log.records().subList(log.indexFrom(hangsFrom), log.records().size()).stream()
+                .map(Read::transaction)
+                .filter(id -> id != 0)
+                .forEach(behindHang::add);
     }
 
     /** Where retention is short nothing is left to scan, and the watchers' records stand in. */
@@ -113,10 +128,10 @@ final class PartitionHistory {
         return expired(offset) || (compacted && log.at(offset).isEmpty());
     }
 
-    /** Whether an unclean election tore this transaction here. */
+    /** Whether an unclean election tore this transaction here, or left one open that hides it. */
     boolean torn(long transaction) {
         Ended end = evidence.ended().get(transaction);
-        return end != null && tears.torn(end);
+        return end != null && (tears.torn(end) || behindHang.contains(transaction));
     }
 
     /** Where the old writer's log and the new one's parted: the cut, or lower after an election that the standby never heard of. */

@@ -82,7 +82,7 @@ final class TransactionCheck implements Check {
     /** Only the lost region's readers may have seen a commit that the failover then undid. */
     private void explainRead(PartitionHistory partition, Read read) {
         Ended end = ended.get(read.transaction());
-        if (end == null || end.doneUs() > evidence.timeline().endUs() || partition.tears.torn(end)) {
+        if (end == null || end.doneUs() > evidence.timeline().endUs() || partition.torn(end.transaction())) {
             return;
         }
         if (end.outcome() != Outcome.ABORTED && (partition.compacted || partition.expired(read.offset()))) {

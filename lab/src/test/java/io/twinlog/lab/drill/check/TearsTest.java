@@ -22,10 +22,12 @@ import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
+import io.twinlog.lab.drill.record.Event.Stopped;
 import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.drill.record.Timeline.Tear;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -167,5 +169,19 @@ class TearsTest {
         story.assertPasses();
         story.faults.clear();
         story.assertBroken(Rule.PLAIN_RECORDS_KEPT, "dropped");
+    }
+
+    @Test
+    void onlyATransactionThatLostItsMarkerMayHang() throws IOException {
+        long transaction = TRANSACTOR.id(9);
+        story.store(story.send(DEBITS, TRANSACTOR, transaction, 5, 79));
+        story.events.add(new Ended(transaction, 1, Outcome.ABORTED, us(79), us(81), us(81)));
+        story.forgetReads(DEBITS, 5, reader -> reader.role() != Role.SCANNER);
+        Arrays.stream(Site.values())
+                .forEach(site -> story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(site), 5, 6)));
+        tear(DEBITS, 6, 7, transaction);
+        story.assertPasses();
+        tear(DEBITS, 6, 7);
+        story.assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 5");
     }
 }
