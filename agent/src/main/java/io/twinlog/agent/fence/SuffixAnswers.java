@@ -40,7 +40,9 @@ public final class SuffixAnswers implements Component {
         int left = MAX_COPIED_BYTES;
         for (var topic : ((FetchResponse) response).data().responses()) {
             TopicImage image = view.image().topics().getTopic(topic.topicId());
-            Link link = view.linkOfTopic(image == null ? topic.topic() : image.name());
+            // Newer requests give only the ID, which a broker that has just started may not know.
+            String name = image == null ? topic.topic() : image.name();
+            Link link = name == null ? null : view.linkOfTopic(name);
             if (link == null || !mayHaveSuffix(link)) {
                 continue;
             }
