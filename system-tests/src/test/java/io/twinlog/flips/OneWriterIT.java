@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -95,6 +96,21 @@ class OneWriterIT {
                     .isGreaterThan(lastOld.get())
                     .isGreaterThan(cut);
         }
+    }
+
+    @Test
+    void aRegionThatDiedALeaseAgoIsNotWaitedFor() {
+        sandbox.kill(writer);
+        soon().pollDelay(LeaseRules.WAIT)
+                .until(() -> sandbox.run(standby, "status").stdout().contains("peer-silent"));
+
+        JsonNode report = sandbox.twinlog(standby, "failover");
+
+        assertThat(report.requiredAt("/phase_ms/lease_wait").asLong()).isLessThan(LeaseRules.LEASE.toMillis() / 2);
+        on(standby).awaitAccepted();
+        sandbox.start(writer);
+        on(writer).assertStaysRefused();
+        sandbox.twinlog(writer, "rejoin");
     }
 
     @Test
