@@ -98,9 +98,11 @@ final class CompactionCheck implements Check {
         if (!sent.acknowledged()) {
             return Survival.MAYBE;
         }
+        // A standby that never heard of an election may have kept the attempt from before it.
+        boolean resent = partition.tears.resent(sent, sent.offset());
         return partition
                 .cutOff(sent)
-                .map(flip -> sent.doneUs() < flip.startUs() ? Survival.NEVER : Survival.MAYBE)
+                .map(flip -> sent.doneUs() < flip.startUs() && !resent ? Survival.NEVER : Survival.MAYBE)
                 .orElse(Survival.SURE);
     }
 

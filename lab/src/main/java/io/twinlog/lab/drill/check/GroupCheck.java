@@ -97,7 +97,8 @@ final class GroupCheck implements Check {
     private static boolean startedOver(PartitionHistory partition, Committed commit, Read read) {
         return partition.resets.stream()
                 .anyMatch(reset -> reset.reader().equals(read.reader())
-                        && reset.offset() == commit.offset()
+                        && reset.offset() >= commit.offset()
+                        && reset.atUs() > commit.sentUs()
                         && reset.atUs() < read.atUs());
     }
 

@@ -14,8 +14,12 @@ import io.twinlog.lab.drill.record.Event.Keyed;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
+import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Tear;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,5 +87,15 @@ class CompactionCheckTest {
         assertThat(broken()).isEmpty();
         story.store(value);
         assertThat(broken()).containsExactly("transaction-whole");
+    }
+
+    @Test
+    void allowsAnAttemptFromBeforeAnElectionThatTheStandbyNeverHeardOf() throws IOException {
+        Sent retried = new Sent(COMPACTED, PRODUCER.id(99), 0, 1, true, 3, us(37.5), us(39));
+        story.events.addAll(List.of(retried, new Keyed(COMPACTED, retried.id(), 7, false)));
+        story.store(new Sent(COMPACTED, retried.id(), 0, 1, true, 2, us(37.5), us(37.5)));
+        assertThat(broken()).contains("suffix-stays-gone");
+        story.faults.add(new Fault("unclean", us(37), us(39), us(38.5), Map.of(COMPACTED, new Tear(2, 3, Set.of()))));
+        assertThat(broken()).isEmpty();
     }
 }

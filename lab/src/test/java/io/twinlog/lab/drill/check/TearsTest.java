@@ -110,6 +110,16 @@ class TearsTest {
     }
 
     @Test
+    void aGroupMayStartOverOnlyAfterItsOffsetWasOutOfRange() throws IOException {
+        tear(PLAIN, 5, 9);
+        story.events.add(new Committed(PLAIN, GROUP, 7, us(82), us(82)));
+        story.events.add(read(GROUP, story.stored(PLAIN, 0), 88));
+        story.assertBroken(Rule.NO_REREAD_BELOW_COMMIT, "commit of 7");
+        story.events.add(new OutOfRange(PLAIN, GROUP, 8, -1, us(87)));
+        story.assertPasses();
+    }
+
+    @Test
     void aTransactionIsTornOnlyWhereItLostARecordOrAMarker() throws IOException {
         long transaction = TRANSACTOR.id(9);
         story.store(story.send(DEBITS, TRANSACTOR, transaction, 5, 82));
