@@ -159,6 +159,12 @@ enum Hook {
             "addTxnMarkersToSend",
             4,
             "point.PointAdvice$SendMarkers"),
+    /** Keeps a marker for a partition that has no leader, which Kafka would take for a deleted one and skip. */
+    MARKER_DESTINATION(
+            "org.apache.kafka.metadata.KRaftMetadataCache",
+            "getPartitionLeaderEndpoint",
+            3,
+            "point.PointAdvice$MarkerDestination"),
     /** Joins the marker requests that wait for one broker, so that a commit's markers land close together. */
     JOIN_MARKERS(
             "kafka.coordinator.transaction.TransactionMarkerChannelManager",

@@ -2,16 +2,19 @@ package io.twinlog.agent.point;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.Set;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
+import org.apache.kafka.metadata.MetadataCache;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.util.RequestAndCompletionHandler;
 import org.apache.kafka.storage.internals.log.CompletedTxn;
@@ -39,6 +42,17 @@ final class PointAdvice {
                 @Advice.Argument(2) TransactionMetadata transaction,
                 @Advice.Argument(3) TxnTransitMetadata completion) {
             return PointHooks.sendMarkers(channel, coordinatorEpoch, result, transaction, completion);
+        }
+    }
+
+    static final class MarkerDestination {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This MetadataCache metadata,
+                @Advice.Argument(0) String topic,
+                @Advice.Argument(1) int partition,
+                @Advice.Return(readOnly = false) Optional<Node> leader) {
+            leader = PointHooks.markerDestination(metadata, topic, partition, leader);
         }
     }
 

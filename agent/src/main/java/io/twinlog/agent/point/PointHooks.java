@@ -2,15 +2,18 @@ package io.twinlog.agent.point;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.Set;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
+import org.apache.kafka.metadata.MetadataCache;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.util.RequestAndCompletionHandler;
 import org.apache.kafka.storage.internals.log.CompletedTxn;
@@ -48,6 +51,12 @@ public final class PointHooks {
         return now != null
                 && now.markers()
                         .takeOver(Markers.Decided.of(channel, coordinatorEpoch, result, transaction, completion));
+    }
+
+    /** Markers for no node wait until there is one. Only those of a partition that does not exist are dropped. */
+    public static Optional<Node> markerDestination(
+            MetadataCache metadata, String topic, int partition, Optional<Node> leader) {
+        return leader.or(() -> metadata.getLeaderAndIsr(topic, partition).map(exists -> Node.noNode()));
     }
 
     public static Collection<RequestAndCompletionHandler> joinMarkers(Collection<RequestAndCompletionHandler> made) {
