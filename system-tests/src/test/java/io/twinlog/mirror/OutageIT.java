@@ -162,8 +162,11 @@ class OutageIT {
             assertThat(report.path("pending")).extracting(JsonNode::asText).containsExactly("large-0");
             assertThat(Site.ranges(report.path("gaps"), gapped)).containsExactly("2-4");
         }
+        west.twinlog("link", "alter", "--throttle", "0");
         west.configure("large", "unclean.leader.election.enable", "true");
         west.write(large, List.of("after=1"));
+        eventually()
+                .untilAsserted(() -> assertThat(west.reported("short", large)).hasSize(1));
     }
 
     @Test

@@ -130,7 +130,13 @@ final class Cutter {
             return leader.range(lineage.end(), lineage.end());
         }
         shortfall(link, leader, lineage).ifPresent(reason -> {
-            throw new IllegalStateException(reason);
+            if (!acceptsLoss(link, leader)) {
+                throw new IllegalStateException(reason);
+            }
+            LOG.warn("{} is opened although {}", leader.name(), reason);
+            // Without a wait: the history may be out of reach, which must not keep it closed.
+            Losses.record(
+                    broker, link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
         });
         return leader.range(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
     }
@@ -142,12 +148,13 @@ final class Cutter {
                 || (now.phase().writerSide() && !broker.service(Openings.class).awaitsCut(leader.log()));
     }
 
-    /** Why a log must not be opened without the operator's word. */
+    /** A copy that leaves its link has no way to get the rest. */
+    private static boolean acceptsLoss(Link link, Leader leader) {
+        return link.state().releasing() || leader.log().config().uncleanLeaderElectionEnable;
+    }
+
+    /** Why a log is not fit to be opened. */
     private Optional<String> shortfall(Link link, Leader leader, Lineage lineage) {
-        // A copy that leaves its link has no way to get the rest.
-        if (link.state().releasing() || leader.log().config().uncleanLeaderElectionEnable) {
-            return Optional.empty();
-        }
         if (refills.isPartial(link, leader)) {
             return Optional.of("it is only part of a copy of a compacted log, and may lack keys");
         }
@@ -237,7 +244,7 @@ final class Cutter {
         List<Suffix> suffixes = new ArrayList<>();
         for (Leader leader : leaders) {
             Lineage lineage = Logs.lineage(leader.log());
-            if (shortfall(link, leader, lineage).isPresent()) {
+            if (!acceptsLoss(link, leader) && shortfall(link, leader, lineage).isPresent()) {
                 continue;
             }
             long cut = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());

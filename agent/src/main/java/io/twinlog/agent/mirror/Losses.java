@@ -20,6 +20,7 @@ final class Losses {
     enum Kind {
         TRUNCATION("truncation", "Quarantined and dropped records that the writer does not have"),
         CUT("cut", "Quarantined and dropped records beyond the recovery point"),
+        SHORT("short", "Opened a copy that lacks records below the recovery point, or keys of a compacted log"),
         GAP("gap", "The writer deleted records before they were copied"),
         RECOPY("recopy", "Began to copy again, since compaction had gone past what both sides share");
 

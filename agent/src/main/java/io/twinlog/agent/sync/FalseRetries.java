@@ -48,20 +48,16 @@ public final class FalseRetries {
         }
     }
 
-    private static boolean isSame(UnifiedLog log, BatchMetadata stored, RecordBatch sent) throws IOException {
-        if (sent.timestampType() == TimestampType.CREATE_TIME && sent.maxTimestamp() != stored.timestamp()) {
-            return false;
-        }
-        if (stored.lastOffset() < log.logStartOffset()) {
-            return true;
-        }
-        var read = log.read(stored.lastOffset(), 1, FetchIsolation.LOG_END, true)
+    static boolean isSame(UnifiedLog log, BatchMetadata stored, RecordBatch sent) throws IOException {
+        boolean ownTime = sent.timestampType() == TimestampType.CREATE_TIME;
+        var read = log.read(Math.max(stored.lastOffset(), log.logStartOffset()), 1, FetchIsolation.LOG_END, true)
                 .records
                 .batches()
                 .iterator();
         RecordBatch kept = read.hasNext() ? read.next() : null;
         if (kept == null || kept.lastOffset() != stored.lastOffset()) {
-            return true;
+            // Kafka remembers a producer for longer than its records.
+            return !ownTime || sent.maxTimestamp() == stored.timestamp();
         }
         Iterator<Record> sentRecords = sent.iterator();
         for (Record record : kept) {
@@ -70,7 +66,8 @@ public final class FalseRetries {
             while (again.sequence() != record.sequence()) {
                 again = sentRecords.next();
             }
-            if (!Objects.equals(record.key(), again.key())
+            if ((ownTime && record.timestamp() != again.timestamp())
+                    || !Objects.equals(record.key(), again.key())
                     || !Objects.equals(record.value(), again.value())
                     || !Arrays.equals(record.headers(), again.headers())) {
                 return false;

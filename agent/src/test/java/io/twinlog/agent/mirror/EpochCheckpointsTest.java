@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.TestLogs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

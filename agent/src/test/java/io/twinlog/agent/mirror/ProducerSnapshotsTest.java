@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.TestLogs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

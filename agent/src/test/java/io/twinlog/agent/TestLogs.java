@@ -1,4 +1,4 @@
-package io.twinlog.agent.mirror;
+package io.twinlog.agent;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,10 +14,10 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 
 /** Real logs outside a broker. */
-final class TestLogs {
+public final class TestLogs {
     private TestLogs() {}
 
-    static UnifiedLog create(Path folder, KafkaScheduler scheduler) throws IOException {
+    public static UnifiedLog create(Path folder, KafkaScheduler scheduler) throws IOException {
         return UnifiedLog.create(
                 folder.resolve("topic-0").toFile(),
                 new LogConfig(Map.of()),
