@@ -61,6 +61,13 @@ hiding that, by releasing markers in batches. One hook now joins the requests th
   also skipped when nobody is committing. No seed is late since.
 - **A round could keep a commit whose input was lost** (1 seed of 2,500). A mark taken before the hold was taken to lie above
   what the same round's commits had read. The fault was old, and showed once rounds marked all partitions more often.
+- **The finder could keep a commit that had read a lost one** (1 seed of 10,000). After an unclean election a stale mark vouched for
+  the input's offset. An input now waits if its leader epoch is one that no round has seen. Offsets without an epoch remain a limit.
+
+After these, 10,000 seeds with frequent faults, 10,000 with rare ones and 2,000 with a writer that only takes rounds all passed.
+Of 300 seeds, counting repeated markers broke a promise in 27, reading past elections in 30, and ignoring inputs in 30. Each
+weakened rule of the rounds is still caught, the rarest in 3. Passing over an input's open transactions was caught in none of 2,000, so
+it has a unit test.
 
 Reading the code for the count's sake found two more. A commit that the writer had compacted out of its transaction log
 left no trace but a gap, and its partitions went unmarked. A commit that was in flight when a link was made was known to
@@ -72,3 +79,12 @@ no round. The first has a unit test; the second has none on real processes.
   2,500 partitions. The answer is now remembered until a marker arrives or the point moves.
 - All partitions used to be marked in one piece every ten seconds, and every 64th piece rewrote the whole point. Now a tenth are
   marked each second, and a merge takes only the pieces with the fewest marks in force, so idle partitions are never rewritten.
+
+The real `StoredPoint` was fed a made-up minute of 500 commits a second, with every partition written:
+
+| Partitions | Metadata log, KB/s | Largest piece, KB | A broker's time to apply it, ms/s |
+|---|---|---|---|
+| 12,000 | 141 | 51 | 2 |
+| 50,000 | 238 | 166 | 3 |
+
+The drivers still call every broker, two or three times a pass on the standby and once on the writer, but with only what changed.

@@ -153,6 +153,31 @@ class WholeTransactionsIT {
 
     @Test
     @Order(4)
+    void commitsReachTheStandbyWithoutBeingHeld() throws Exception {
+        Crash.createTopic(sandbox, EAST, new NewTopic("free", 6, (short) 3));
+        try (Transfers transfers = new Transfers(sandbox, EAST, "free", 6, 4);
+                Reader standby = awaitTopic(WEST, "free")) {
+            transfers.pace(Duration.ofMillis(50));
+            transfers.awaitMore(50);
+            standby.await(transfers.acknowledged());
+
+            // The figure is 0 only after ten seconds with no round, and a point that stood still would ask for one.
+            Await.until(
+                    LIMIT,
+                    () -> sandbox.twinlog(WEST, "status")
+                                    .path("figures")
+                                    .path("commit_hold_ms")
+                                    .asLong(-1)
+                            == 0,
+                    () -> "The writer goes on holding commits.");
+
+            transfers.awaitMore(10);
+            standby.await(transfers.acknowledged());
+        }
+    }
+
+    @Test
+    @Order(5)
     void anOfflinePartitionHoldsBackOnlyTheTransactionsThatDependOnIt() throws Exception {
         // It is also the driver and a coordinator, so nothing that it knew can be relied on.
         Node doomed = sandbox.east().brokers().get(0);
@@ -205,13 +230,13 @@ class WholeTransactionsIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void aFailoverKeepsEachTransactionWholeAndAllThatReadersSaw() throws Exception {
         failOverAfterACrash(EAST, "new-protocol");
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void theOldWritersCoordinatorsWriteNoMarkers() throws Exception {
         sandbox.start(EAST);
 
@@ -228,13 +253,13 @@ class WholeTransactionsIT {
     }
 
     @Test
-    @Order(7)
+    @Order(8)
     void theSameHoldsForTheOldProtocol() throws Exception {
         failOverAfterACrash(WEST, "old-protocol");
     }
 
     @Test
-    @Order(8)
+    @Order(9)
     void aSwitchoverKeepsEveryCommitAndAbortsWhatStaysOpen() throws Exception {
         sandbox.start(WEST);
         sandbox.twinlog(WEST, "rejoin");
