@@ -27,3 +27,11 @@ the fixes, the standby copies no more offsets in either.
 | The failed load | Unload and load through the runtime | Races with the metadata thread's own elections, and an unload during a load is the second way again |
 | | Set the state by reflection | Three more private members to match in each Kafka release |
 | | Ask the controller for a new leader epoch | Chosen. The call exists, Kafka does the rest in its own order, and a needless one changes nothing |
+
+## A coordinator of the last run
+
+A drill then put an old disk into a broker, and a follower of `__consumer_offsets` failed for good. A broker that restarts within its old session is refused
+registration for some seconds, but already replays metadata that names it the leader. Its coordinators load, and Twinlog wrote a mark under the old
+leader epoch, at an offset where the other replicas had other records of that epoch. No truncation finds such a difference. Mirroring had a check for this, and
+groups and transactional IDs had none; the write after each load made it likelier. Rather than a check in each, the append hook now refuses every
+coordinator's write until the metadata shows this run of the broker as unfenced. That covers Kafka's own timers too.

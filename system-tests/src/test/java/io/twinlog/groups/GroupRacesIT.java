@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +149,25 @@ class GroupRacesIT {
 
     @Test
     @Order(4)
+    void aCoordinatorThatRestartsWithoutItsTailWritesNothingInItsOldEpoch() throws Exception {
+        Node coordinator = leader(east, EAST, OFFSETS);
+        Node follower = followers(east, EAST, OFFSETS).get(0);
+        long synced = Files.size(segment(coordinator));
+        east.reset("group", ORDERS, 5);
+
+        sandbox.kill(coordinator.name());
+        try (FileChannel file = FileChannel.open(segment(coordinator), StandardOpenOption.WRITE)) {
+            file.truncate(synced);
+        }
+        // Until its old session ends, the metadata still names it the leader.
+        sandbox.start(coordinator.name());
+
+        soon().until(() -> Files.mismatch(segment(coordinator), segment(follower)) < 0);
+        soon().until(() -> east.describe(OFFSETS).isr().size() == 3);
+    }
+
+    @Test
+    @Order(5)
     void aConsumerWaitsForALateCutAndAMemberWithoutOffsetsKeepsItsPlace() throws Exception {
         Node cutter = leader(west, WEST, ORDERS);
         Node absent = followers(west, WEST, ORDERS).get(0);
@@ -181,13 +203,13 @@ class GroupRacesIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void offsetsDoNotExpireJustAfterAFailover() {
         soon().during(Duration.ofSeconds(1)).until(() -> west.offset("expiring", ORDERS) == 5);
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void aRejoinDoesNotCorruptAnAnswerThatIsOnItsWay() throws Exception {
         sandbox.start(WEST);
         sandbox.start(EAST);
@@ -216,6 +238,10 @@ class GroupRacesIT {
         soon().until(() -> west.size(ORDERS) == east.size(ORDERS));
         List<ConsumerRecord<String, String>> all = east.readAll(ORDERS.topic());
         return new OffsetAndMetadata(152, all.get(all.size() - 1).leaderEpoch(), "");
+    }
+
+    private static Path segment(Node broker) {
+        return Path.of(broker.logDir(), OFFSETS.toString(), "00000000000000000000.log");
     }
 
     private Breakpoint holdReplication(Node follower) throws Exception {

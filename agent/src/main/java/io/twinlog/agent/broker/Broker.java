@@ -126,6 +126,17 @@ public final class Broker implements LocalCluster {
         return type.cast(Objects.requireNonNull(services.get(type), type::getName));
     }
 
+    /**
+     * Whether a view is of this run of the broker. After a restart it replays views in which its last run led, and anything
+     * that it wrote then would reuse an epoch, on a log that may have lost its tail.
+     */
+    public boolean isCurrent(LinkView view) {
+        var registration = view.image().cluster().broker(brokerId());
+        return registration != null
+                && !registration.fenced()
+                && registration.epoch() == server.lifecycleManager().brokerEpoch();
+    }
+
     public BrokerServer server() {
         return server;
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
@@ -21,6 +22,13 @@ public final class FenceHooks {
     /** Runs under the partition's lock, so the epoch is the one that the batch will carry. */
     public static @Nullable Lock append(UnifiedLog log, int leaderEpoch, AppendOrigin origin) {
         Broker broker = Broker.running();
+        // No client reaches a broker that is starting, but its coordinators are at work, for Twinlog and for Kafka.
+        if (broker != null
+                && origin == AppendOrigin.COORDINATOR
+                && !broker.links().isEmpty()
+                && !broker.isCurrent(broker.view())) {
+            throw new NotLeaderOrFollowerException("This run of the broker does not lead " + log.topicPartition());
+        }
         return broker == null || origin != AppendOrigin.CLIENT
                 ? null
                 : broker.service(Fence.class).admit(log.topicPartition(), leaderEpoch);

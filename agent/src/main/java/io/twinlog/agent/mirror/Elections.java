@@ -65,7 +65,7 @@ final class Elections {
             boolean copy = Logs.isCopy(broker.view(), partition.topic());
             partition.truncateTo(copy ? Truncations.followerOffset(broker, log, keepBelow) : keepBelow, false);
         }
-        if (!Logs.isCurrent(broker, broker.view())) {
+        if (!broker.isCurrent(broker.view())) {
             return true;
         }
         findUnfinishedCut(new Leader(broker, partition, LinkView.id(log), localEpoch), notes);

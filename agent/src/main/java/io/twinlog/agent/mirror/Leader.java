@@ -46,7 +46,7 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         LinkView view = broker.view();
         List<Leader> leaders = new ArrayList<>();
         int self = broker.brokerId();
-        for (TopicImage topic : Logs.isCurrent(broker, view) ? topics.apply(view) : List.<TopicImage>of()) {
+        for (TopicImage topic : broker.isCurrent(view) ? topics.apply(view) : List.<TopicImage>of()) {
             topic.partitions().forEach((index, registration) -> {
                 if (registration.leader == self) {
                     PartitionId id = new PartitionId(LinkView.id(topic.id()), index);

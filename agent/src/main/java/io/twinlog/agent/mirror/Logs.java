@@ -123,17 +123,6 @@ final class Logs {
         }
     }
 
-    /**
-     * Whether a view is of this run of the broker. After a restart it replays views in which its last run led, and anything
-     * that it wrote then would reuse an epoch, on a log that may have lost its tail.
-     */
-    static boolean isCurrent(Broker broker, LinkView view) {
-        var registration = view.image().cluster().broker(broker.brokerId());
-        return registration != null
-                && !registration.fenced()
-                && registration.epoch() == broker.server().lifecycleManager().brokerEpoch();
-    }
-
     /** This broker's replicas, led or not, of the topics for which it is the standby. */
     static Set<UnifiedLog> standbyReplicas(Broker broker) {
         LinkView view = broker.view();
