@@ -20,6 +20,7 @@ All eight runs kept every promise; these machines were faster than those that ha
 better, but it needs a diagnostic flag and a file, and differs more from a real broker. So `secured` now implies the
 optimizing compiler. Nothing in the product was at fault, and real brokers always have it.
 
-The one refused SCRAM login of [authorization.md](authorization.md) did not come again. Kafka's server refuses a login only for a missing
-credential, a wrong nonce or a wrong proof, and the sync writes a credential only when its bytes differ, and never on the
-writer. So it stays unexplained.
+The one refused SCRAM login of [authorization.md](authorization.md) did not come again. The sync writes a credential only when
+its bytes differ, and never on the writer. A broker that serves before it has loaded its credentials was the other suspect. So 24 threads
+logged in at all twelve client listeners of a secured pair, from 16 fresh JVMs, through 14 switchovers and 14 killed and restarted
+brokers: 83,528 logins, none refused. It stays unexplained.
