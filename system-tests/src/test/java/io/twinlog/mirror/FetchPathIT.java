@@ -37,7 +37,12 @@ class FetchPathIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        sandbox = Sandbox.up(folder, new SandboxOptions().rttMs(60).setting("broker.session.timeout.ms", "30000"));
+        sandbox = Sandbox.up(
+                folder,
+                new SandboxOptions()
+                        .rttMs(60)
+                        .setting("broker.session.timeout.ms", "30000")
+                        .setting("leader.imbalance.check.interval.seconds", "3600"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }
@@ -115,6 +120,21 @@ class FetchPathIT {
             sandbox.resume("west/203");
         }
         awaitSameBytes(partition);
+    }
+
+    @Test
+    void theTwinLeadsAgainSoonAfterItsRestart() {
+        TopicPartition partition = east.create("restarted", Map.of(), 102, 101, 103);
+        eventually().until(() -> west.describe(partition).isr().size() == 3);
+        sandbox.stop("west/202");
+        eventually().until(() -> west.describe(partition).leader().id() != 202);
+        east.write(partition, List.of("a=1"));
+
+        sandbox.start("west/202");
+
+        eventually().until(() -> west.describe(partition).leader().id() == 202);
+        east.write(partition, List.of("a=2"));
+        eventually().untilAsserted(() -> assertThat(west.read(partition)).containsExactly("a=1", "a=2"));
     }
 
     private static int connections() {

@@ -2,6 +2,7 @@ package io.twinlog.agent.controller;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import kafka.server.ControllerApis;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.ElectionType;
@@ -26,8 +27,10 @@ final class ControllerAdvice {
 
     static final class Build {
         @Advice.OnMethodExit
-        static void exit(@Advice.Return QuorumController controller) {
-            ControllerHooks.built(controller);
+        static void exit(
+                @Advice.Return QuorumController controller,
+                @Advice.FieldValue("leaderImbalanceCheckIntervalNs") OptionalLong balancing) {
+            ControllerHooks.built(controller, balancing.isPresent());
         }
     }
 

@@ -2,6 +2,7 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.TopicSpec;
 import java.util.List;
@@ -15,6 +16,9 @@ public interface ControllerCalls {
 
     /** On the standby: deletes copies, by topic ID. */
     record DropTopics(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
+
+    /** Where the link takes no writes: does now what Kafka's balancing of leaders would do later, unless that is off. */
+    record ElectPreferred(LinkVersion link, List<PartitionId> partitions) implements Call<Applied> {}
 
     /** Creates one of Twinlog's own topics, unless it exists. Clients cannot, or they could choose its settings. */
     record CreateOwnTopic(String name, int partitions, short replicas, Map<String, String> settings)

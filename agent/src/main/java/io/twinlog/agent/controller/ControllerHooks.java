@@ -18,9 +18,9 @@ public final class ControllerHooks {
 
     private ControllerHooks() {}
 
-    public static void built(QuorumController controller) {
+    public static void built(QuorumController controller, boolean balancesLeaders) {
         try {
-            node = new ControllerNode(controller);
+            node = new ControllerNode(controller, balancesLeaders);
         } catch (RuntimeException | LinkageError e) {
             throw Agent.halt(e);
         }

@@ -22,13 +22,14 @@ final class ControllerNode {
     private final CallServer calls;
     private final TopicGuard guard;
 
-    ControllerNode(QuorumController controller) {
+    ControllerNode(QuorumController controller, boolean balancesLeaders) {
         log = new MetadataLog(new TwinlogQuorum(controller));
         calls = new CallServer(controller.clusterId(), new Threads().workers());
         guard = new TopicGuard(log);
         LinkStore store = new LinkStore(log);
         Epochs epochs = new Epochs(log);
         MirrorTopics topics = new MirrorTopics(log);
+        Leaders leaders = new Leaders(log, balancesLeaders);
         MirrorAccess access = new MirrorAccess(log);
         serve(Store.ReadLinks.class, call -> store.read());
         serve(LeaseCalls.AskSinceGrant.class, store::sinceGrant);
@@ -36,11 +37,12 @@ final class ControllerNode {
         serve(Store.ForgetNotes.class, store::forget);
         serve(ClosedListeners.ReopenListeners.class, call -> store.reopenListeners());
         serve(Store.RaiseEpochs.class, epochs::raise);
-        serve(Store.YieldLeaders.class, new Leaders(log)::move);
+        serve(Store.YieldLeaders.class, leaders::move);
         serve(Store.BumpEpochs.class, epochs::bump);
         serve(ControllerCalls.MirrorAccess.class, access::apply);
         serveWrite(ControllerCalls.MirrorTopics.class, topics::apply);
         serveWrite(ControllerCalls.CreateOwnTopic.class, topics::createOwn);
+        serveWrite(ControllerCalls.ElectPreferred.class, leaders::electPreferred);
         serveWrite(ControllerCalls.DropTopics.class, topics::drop);
         serveWrite(
                 ControllerCalls.ClaimProducerIds.class,

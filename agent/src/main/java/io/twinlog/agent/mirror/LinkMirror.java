@@ -183,7 +183,7 @@ final class LinkMirror {
                 >= (copy.shadow == null ? link.state().localBand() : EpochBands.SHADOW_BAND);
     }
 
-    private static List<TopicImage> topicsAndShadows(LinkView view, Link link) {
+    static List<TopicImage> topicsAndShadows(LinkView view, Link link) {
         List<TopicImage> topics = new ArrayList<>(view.topics(link));
         for (Shadow shadow : Shadow.values()) {
             Optional.ofNullable(view.image().topics().getTopic(shadow.topic(link.spec())))

@@ -2,6 +2,7 @@ package org.apache.kafka.controller;
 
 import io.twinlog.agent.broker.Private;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -139,6 +141,13 @@ public final class TwinlogQuorum {
                 .replicaPlacer()
                 .place(new PlacementSpec(0, count, (short) replicas), controller.replicationControl().clusterDescriber)
                 .assignments();
+    }
+
+    /** Empty if the preferred replica leads already, or cannot. */
+    public List<ApiMessageAndVersion> planPreferredElection(String topic, int index) {
+        List<ApiMessageAndVersion> records = new ArrayList<>();
+        controller.replicationControl().electLeader(topic, index, ElectionType.PREFERRED, records);
+        return records;
     }
 
     public boolean isActive(int broker) {
