@@ -35,7 +35,7 @@ final class BenchCommand extends Narrated {
             names = "--contenders",
             paramLabel = "NAME",
             split = ",",
-            defaultValue = "stock,twinlog,mm2,mm2_batched",
+            defaultValue = "stock,twinlog,twinlog_batched,mm2,mm2_batched",
             description = "The pairs to run.")
     Set<Contender> contenders;
 

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * together on the same records, and are then measured in turn while the others idle.
  */
 public final class Bench {
-    private static final int PORTS_A_PAIR = 200;
+    private static final int PORTS_A_PAIR = 160;
 
     private final Plan plan;
     private final Path dir;
@@ -82,10 +82,12 @@ public final class Bench {
         Threads.each(pairs.values(), Pair::checkAndDiscard);
         for (int round = 1; round <= plan.rounds(Step.CATCH_UP); round++) {
             narrator.accept("Catch-up, round " + round);
-            inTurn(round).stream().filter(Pair::mirrors).forEach(pair -> {
-                pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add);
-                pair.checkAndDiscard();
-            });
+            inTurn(round).stream()
+                    .filter(pair -> pair.mirrors() && pair.contender != Contender.TWINLOG_BATCHED)
+                    .forEach(pair -> {
+                        pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add);
+                        pair.checkAndDiscard();
+                    });
         }
     }
 

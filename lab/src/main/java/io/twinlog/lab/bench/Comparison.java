@@ -1,8 +1,10 @@
 package io.twinlog.lab.bench;
 
 import static io.twinlog.lab.bench.Contender.MM2;
+import static io.twinlog.lab.bench.Contender.MM2_BATCHED;
 import static io.twinlog.lab.bench.Contender.STOCK;
 import static io.twinlog.lab.bench.Contender.TWINLOG;
+import static io.twinlog.lab.bench.Contender.TWINLOG_BATCHED;
 import static java.util.stream.Collectors.joining;
 
 import io.twinlog.lab.bench.Figures.CatchUp;
@@ -44,6 +46,11 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                     ratios.put(peer == MM2 ? "steady_cpu_ratio" : "steady_cpu_ratio_batched", over(added, peer)));
             ratios.put("produce_p99_ratio", over(p99, STOCK));
         }
+        if (all.keySet().containsAll(List.of(STOCK, TWINLOG_BATCHED, MM2_BATCHED))) {
+            ratios.put(
+                    "steady_cpu_ratio_both_batched",
+                    added.applyAsDouble(TWINLOG_BATCHED) / added.applyAsDouble(MM2_BATCHED));
+        }
         ratios.values().removeIf(ratio -> ratio.isNaN());
         return new Comparison(all, ratios);
     }
@@ -70,7 +77,7 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                 "Records re-read/skipped after a failover, by a group so far behind",
                 Figures::groups,
                 group -> "%d s: %d/%d".formatted(group.secondsBehind(), group.reread(), group.skipped()));
-        ratios.forEach((name, ratio) -> lines.add("%-25s %.2f".formatted(name, ratio)));
+        ratios.forEach((name, ratio) -> lines.add("%-30s %.2f".formatted(name, ratio)));
         return String.join("\n", lines);
     }
 
@@ -82,7 +89,7 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
         }
         contenders.forEach((contender, figures) -> {
             if (!rounds.apply(figures).isEmpty()) {
-                lines.add("  %-12s %s"
+                lines.add("  %-16s %s"
                         .formatted(
                                 contender,
                                 rounds.apply(figures).stream().map(cell).collect(joining("  "))));

@@ -61,7 +61,7 @@ final class Pair implements AutoCloseable {
         sandbox = Sandbox.up(dir, options(contender, plan, basePort));
         writer = new Site(connection(sandbox, sandbox.east().direct()), data.partitions());
         standby = new Site(connection(sandbox, sandbox.west().direct()), data.partitions());
-        String applications = contender == Contender.TWINLOG
+        String applications = contender.isTwinlog()
                 ? sandbox.east().clients()
                 : sandbox.east().direct();
         producers = new Producers(connection(sandbox, applications), data, plan.recordsPerS());
@@ -99,24 +99,27 @@ final class Pair implements AutoCloseable {
             options.secured().setting("super.users", "User:CN=east;User:CN=west;User:" + User.OPERATOR.login());
         }
         plan.jvmOptions().forEach(options::jvmOption);
+        if (contender == Contender.TWINLOG_BATCHED) {
+            options.agentSetting("mirror.interval.ms", "150");
+        }
         plan.agentSettings().forEach(options::agentSetting);
         if (basePort != 0) {
             options.basePort(basePort);
         }
-        return contender == Contender.TWINLOG ? options : options.withoutAgent();
+        return contender.isTwinlog() ? options : options.withoutAgent();
     }
 
     /** Creates the topics and groups, and starts the mirror. */
     void connect() {
         writer.createTopics();
-        if (contender != Contender.TWINLOG) {
+        if (!contender.isTwinlog()) {
             standby.createTopics();
         }
         producers.burst(plan.recordsPerS());
         groups.create();
         mirror = switch (contender) {
             case STOCK -> null;
-            case TWINLOG -> new TwinlogMirror(sandbox);
+            case TWINLOG, TWINLOG_BATCHED -> new TwinlogMirror(sandbox);
             case MM2, MM2_BATCHED ->
                 new MirrorMaker(sandbox, plan.mirrorMakerLibs(), contender == Contender.MM2_BATCHED);
         };
