@@ -44,6 +44,10 @@ final class Producers implements AutoCloseable {
     Producers(Map<String, Object> connection, Data data, int recordsPerS) {
         this.data = data;
         connection.putAll(SETTINGS);
+        if (recordsPerS > RECORDS_PER_S_EACH) {
+            // Each batch takes its whole size from the buffer, which so many half-empty ones would exhaust.
+            connection.putAll(Map.of("linger.ms", 20, "batch.size", 32_768));
+        }
         for (int i = 0; i < Math.max(FEWEST, recordsPerS / RECORDS_PER_S_EACH); i++) {
             producers.add(new KafkaProducer<>(connection, new ByteArraySerializer(), new ByteArraySerializer()));
         }
