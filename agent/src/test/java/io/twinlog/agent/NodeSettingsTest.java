@@ -1,0 +1,27 @@
+package io.twinlog.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeSettingsTest {
+    @Test
+    void theIntervalIsReadAsPeopleSaveItOrRefusedByName(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("twinlog.properties");
+        assertThat(NodeSettings.of(null).mirrorInterval()).hasMillis(20);
+        Files.writeString(file, "mirror.interval.ms = 250 \r\n");
+        assertThat(NodeSettings.of(file.toString()).mirrorInterval()).hasMillis(250);
+
+        for (String wrong : List.of("", "0", "-5", "251", "20ms", "99999999999")) {
+            Files.writeString(file, "mirror.interval.ms=" + wrong);
+            assertThatThrownBy(() -> NodeSettings.of(file.toString()))
+                    .hasMessageContainingAll("mirror.interval.ms", "from 1 to 250");
+        }
+    }
+}
