@@ -54,7 +54,7 @@ final class Handover {
 
     private CompletableFuture<Link> handOver() {
         // No topic changes from here on, so the standby matches them while the final point is taken.
-        // If that fails, as with release 0.1.0, it does so while it catches up.
+        // If that fails, as with release 0.1.0, it does so once it has caught up.
         CompletableFuture<Boolean> topics = job.call(
                         Address.peer(link.spec()), new DriverCalls.MatchTopics(link), Site.QUICK)
                 .handle((matched, failure) -> failure == null);
@@ -104,11 +104,9 @@ final class Handover {
     private CompletableFuture<Done> catchUp(Positions point, CompletableFuture<Boolean> matched) {
         Function<Boolean, CompletableFuture<Done>> ask =
                 apart -> job.call(Address.peer(link.spec()), new DriverCalls.CatchUp(link, point, apart), Site.LONG);
-        return matched.getNow(true)
-                ? ask.apply(true)
-                        .thenCompose(
-                                adopted -> matched.thenCompose(ok -> ok ? completedFuture(adopted) : ask.apply(false)))
-                : ask.apply(false);
+        return ask.apply(true)
+                .thenCompose(adopted -> matched)
+                .thenCompose(ok -> ok ? completedFuture(Done.DONE) : ask.apply(false));
     }
 
     private void reopen() {

@@ -32,6 +32,7 @@ class ProtocolSimulationTest {
         LongAdder failovers = new LongAdder();
 
         LongAdder takenBack = new LongAdder();
+        LongAdder waived = new LongAdder();
         List<String> broken = LongStream.range(0, SEEDS)
                 .parallel()
                 .mapToObj(seed -> {
@@ -39,14 +40,15 @@ class ProtocolSimulationTest {
                     switchovers.add(promises.switchovers);
                     failovers.add(promises.failovers);
                     takenBack.add(promises.takenBack);
+                    waived.add(promises.oneWriterWaived ? 1 : 0);
                     return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
                 })
                 .filter(Objects::nonNull)
                 .toList();
 
         System.out.printf(
-                "%d seeds, %s switchovers, %s failovers, %s handovers taken back%n",
-                SEEDS, switchovers, failovers, takenBack);
+                "%d seeds, %s switchovers, %s failovers, %s handovers taken back, %s runs with P2 waived%n",
+                SEEDS, switchovers, failovers, takenBack, waived);
         assertThat(broken).isEmpty();
         assertThat(switchovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
