@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -243,8 +245,8 @@ class StorageFaults {
         sandbox.start(Sandbox.EAST);
         Path filler = small.resolve("filler");
         try (OutputStream out = Files.newOutputStream(filler)) {
-            // What is left takes a checkpoint or a small record, but not the suffix.
-            while (Files.getFileStore(small).getUsableSpace() > 2 << 20) {
+            // What is left takes only a part of the suffix.
+            while (Files.getFileStore(small).getUsableSpace() > 7 << 20) {
                 out.write(new byte[1 << 18]);
             }
         }
@@ -267,6 +269,30 @@ class StorageFaults {
                         .lines()
                         .count())
                 .isEqualTo(8);
+
+        assertThat(storedPieces())
+                .hasSizeGreaterThan(
+                        east.twinlog("quarantine", "list").findValue("pieces").size());
+        east.twinlog("quarantine", "purge", "--topic", "ledger");
+        eventually().untilAsserted(() -> assertThat(storedPieces()).isEmpty());
+    }
+
+    /** The keys in east's quarantine that compaction would keep. */
+    private Set<String> storedPieces() {
+        Set<String> keys = new HashSet<>();
+        for (TopicPartition partition : partitions(east, "quarantine", true)) {
+            for (String record : east.replica(
+                            partition, east.describe(partition).leader().id())
+                    .records()) {
+                String[] parts = record.split("=", 2);
+                if (parts[1].equals("null")) {
+                    keys.remove(parts[0]);
+                } else {
+                    keys.add(parts[0]);
+                }
+            }
+        }
+        return keys;
     }
 
     /** Leaves west the writer, and east with these records after the cut. */

@@ -47,14 +47,16 @@ final class QuarantineStore implements Quarantine {
     private final Broker broker;
     private final OwnTopic pieces;
     private final Journal index;
+    private final Leftovers leftovers;
     private final JournalSection<Saved> ranges;
 
-    /** The saves that have failed or are under way, by their range's ID. */
+    /** The saves that have failed or are under way, by their range's ID and the partition's leader epoch. */
     private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
 
     private final Semaphore memory = new Semaphore(Attempt.MEMORY_BYTES, true);
 
-    QuarantineStore(Broker broker, OwnTopic pieces, Journal index) {
+    QuarantineStore(Broker broker, OwnTopic pieces, Journal index, Leftovers leftovers) {
+        this.leftovers = leftovers;
         this.broker = broker;
         this.pieces = pieces;
         this.index = index;
@@ -86,10 +88,13 @@ final class QuarantineStore implements Quarantine {
         }
         UUID topicId = LinkView.id(log.topicId().orElseThrow());
         String id = id(topicId, range, log);
+        // Under another leader in between, the range may have been saved and purged, with this attempt's pieces.
+        var partition = broker.view().image().topics().getPartition(LinkView.kafkaId(topicId), source.partition());
+        String attemptKey = id + "/" + (partition == null ? -1 : partition.leaderEpoch);
         // Saving it anew would forget what has been replayed, and leave pieces that no purge finds.
         Saved saved = ranges.get(id).orElseGet(() -> {
             Attempt attempt = attempts.computeIfAbsent(
-                    id,
+                    attemptKey,
                     absent -> new Attempt(
                             id, pieces, memory, Math.floorMod(source.hashCode(), pieces.partitions()), start));
             attempt.copy(log, end);
@@ -107,7 +112,7 @@ final class QuarantineStore implements Quarantine {
                     null);
         });
         index.put(INDEX + id, saved.droppedIn(link));
-        attempts.remove(id);
+        attempts.remove(attemptKey);
         return range;
     }
 
@@ -173,6 +178,8 @@ final class QuarantineStore implements Quarantine {
                     .flatMap(first -> stored(saved.storePartition(), first))
                     .map(record -> Utils.utf8(record.key()).split("/", 2)[0]);
             index.remove(INDEX + saved.id());
+            leftovers.purged(saved);
+
             for (int from = 0; attempt.isPresent() && from < saved.pieces().size(); from += TOMBSTONES_PER_BATCH) {
                 pieces.append(
                         saved.storePartition(),

@@ -24,6 +24,7 @@ public final class RecordKeeper implements Component, History {
     private final Broker broker;
     private final List<OwnTopic> topics;
     private final Journal journal;
+    private final Leftovers leftovers;
     private final SyncClock creation = new SyncClock("history and quarantine", System::nanoTime);
 
     public RecordKeeper(Broker broker) {
@@ -32,9 +33,10 @@ public final class RecordKeeper implements Component, History {
         OwnTopic quarantine = new OwnTopic(broker, "quarantine", QUARANTINE_PARTITIONS);
         topics = List.of(history, quarantine);
         journal = new Journal(broker, history);
+        leftovers = new Leftovers(broker, quarantine);
         new LogCalls(broker);
         broker.provide(History.class, this);
-        broker.provide(Quarantine.class, new QuarantineStore(broker, quarantine, journal));
+        broker.provide(Quarantine.class, new QuarantineStore(broker, quarantine, journal, leftovers));
         broker.calls()
                 .serve(
                         Operator.ReadHistory.class,
@@ -58,6 +60,7 @@ public final class RecordKeeper implements Component, History {
     public void start() {
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
+        broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);
     }
 
     private void createTopics() {
