@@ -1,5 +1,6 @@
 package io.twinlog.agent;
 
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,27 +45,18 @@ class StoredFormatsTest {
     private static final Path SAMPLES = FORMATS.resolve("v1");
 
     /** By the first word of an attachment's name. */
-    private static final Map<String, String> ATTACHMENTS = Map.of(
-            "",
-            "core.link.Link",
-            "cuts",
-            "core.link.Cuts",
-            "report",
-            "core.report.FlipReport",
-            "outbox",
-            "core.flip.Logbook$Outbox",
-            "point",
-            "core.point.StoredPoint$Piece",
-            "absent",
-            "agent.mirror.Absences$Note",
-            "refill",
-            "agent.mirror.Refills$Refill",
-            "access",
-            "agent.sync.LocalAccess$Ledger",
-            "spares",
-            "agent.follow.Spares",
-            "closed",
-            "core.link.ClosedListeners");
+    private static final Map<String, String> ATTACHMENTS = Map.ofEntries(
+            entry("", "core.link.Link"),
+            entry("cuts", "core.link.Cuts"),
+            entry("report", "core.report.FlipReport"),
+            entry("report-slices", "core.flip.ReportSlices"),
+            entry("outbox", "core.flip.Logbook$Outbox"),
+            entry("point", "core.point.StoredPoint$Piece"),
+            entry("absent", "agent.mirror.Absences$Note"),
+            entry("refill", "agent.mirror.Refills$Refill"),
+            entry("access", "agent.sync.LocalAccess$Ledger"),
+            entry("spares", "agent.follow.Spares"),
+            entry("closed", "core.link.ClosedListeners"));
 
     /** By the start of a sample's name. */
     private static final Map<String, String> RECORDS = Map.of(
@@ -75,10 +67,7 @@ class StoredFormatsTest {
 
     /** Every record that is stored as JSON or CBOR. */
     static Stream<Class<?>> types() {
-        return Stream.of(
-                        ATTACHMENTS.values(),
-                        RECORDS.values(),
-                        List.of("core.groups.GroupMark", "core.flip.ReportSlices"))
+        return Stream.of(ATTACHMENTS.values(), RECORDS.values(), List.of("core.groups.GroupMark"))
                 .flatMap(Collection::stream)
                 .map(StoredFormatsTest::type);
     }
