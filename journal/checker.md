@@ -12,7 +12,7 @@ product. It was written from the promises and the command line's JSON, without r
 | Read the brokers' segment files | Sees every replica and marker | Needs the disks, and does not show what a client is served |
 | Stock consumers on each cluster's direct listeners | Works on any pair; shows what the promises speak of | Sees leaders only, and no markers |
 
-We took the third, with `verify` run at the end as an extra. A fresh scan of both clusters after the load is the truth.
+We took the third, with `verify` and, in a sandbox, a comparison of the segment files at the end as extras. A fresh scan of both clusters after the load is the truth.
 Where retention is too short for that, the readers that ran throughout stand in: one that goes back replaces what it had
 read. A record is identified by offset, ID and leader epoch. Without the epoch, a retried record that lands on its old
 offset would make a reading from the lost region look like one from the survivor.
@@ -68,6 +68,6 @@ considered and not built: at Kestrel's 33 records a second a partition, a poll b
 
 ## What it cannot see
 
-A follower that differs from its leader, unless it is elected or `verify` finds it. Two writers that overlap for less than
-the 100 ms between direct writes. Anything that an unclean election excuses: the allowance is by time, not by partition.
-Compacted topics, which the load does not use.
+A follower that differs from its leader for a while and agrees again by the end. Two writers that overlap for less than the
+100 ms between direct writes. What an unclean election excuses, which [tears.md](tears.md) narrows. How much a failover loses, as
+long as it reports it and no reader of the standby had seen it.

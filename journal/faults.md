@@ -1,0 +1,39 @@
+# Faults: which, and when
+
+**Problem.** Faults struck 0 to 5 s after a command began. Most steps of a flip take 20 to 200 ms and the lease wait 4 s, so
+nearly all of them landed in the wait or after the flip. Several kinds of fault had never been tried, and no rule looked at a
+follower or at a compacted topic.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When to strike | When a broker logs the step; the logs are read every millisecond | Polling `status`, which starts a JVM. Pausing the product at a test hook, which is exact but tests other code than is shipped |
+| Which moment | Consecutive seeds take them in turn | A random draw, which leaves gaps in 30 seeds |
+| A full disk | `prlimit --fsize=1` on the running node | A small file system, which needs root. The price is that the node's own log goes silent |
+| Clock jumps | libfaketime, if the profile names it | Instrumenting Kafka's `Time`, which would miss the agent's own calls |
+| A wiped controller | It returns once the others have a leader | At once, which Raft does not survive with or without Twinlog |
+| Followers | Preferred leaders are elected after each fault, and all replicas' files are compared at the end | Reading leaders only |
+| Compacted keys | Each goes out of use after 25 s | A fixed set, whose last writes would cover up every earlier mistake |
+| Expiry or loss | Watchers record the log start whenever they fall below it | Guessing from a record's age, which is all that groups get |
+
+## What the first runs found
+
+| Fault | Finding |
+|---|---|
+| An old disk in the driver, as a failover opened | The broker got metadata that still named it leader before it could register, and the agent wrote its mark to `__consumer_offsets` under the old epoch. No truncation could find that, and the replica never caught up |
+| Two unclean elections after a failover | One partition of 180 had lost an epoch from its file. Once that replica led, its followers truncated and fetched for ever. `epochs-filed` looks for this directly |
+| The writer restarted while its standby was cut off, and then died | Clients with default settings took 34 to over 120 s to cross, since restarted brokers no longer named the standby's |
+| A failover of an isolated writer | Light groups took an offset from the old writer and an epoch from the promoting cluster. We called it a false alarm and changed the light group. That was wrong: a client that does not validate would have skipped records, and the product was changed |
+
+The first version of `epochs-filed` was wrong too: 1,322 of 1,440 replicas failed it, since the latest epochs are written late by
+design and rebuilt after a crash.
+
+## Fifty flips
+
+The first run failed `no-growth` twice over. Neither was a leak.
+
+| Growth, from flip 15 to 45 | Cause |
+|---|---|
+| About 580 descriptors a broker | Each truncation rolls a segment, which has a log file and often an index of aborts. They go with retention, and are now counted apart. So are the metadata snapshots that the drill asks for |
+| 8,383 KB of heap on one controller, in one step | The size of one more of the five 8 MiB buffers that Kafka's Raft client may pool. Growth must now show in two successive parts of the run |
