@@ -105,15 +105,28 @@ final class PartitionHistory {
 
     Log finalLog(Site site, boolean committed) {
         List<Read> seen = readsOf(finalReader(site, committed));
-        if (!committed || !evidence.layout().profile().shortRetention()) {
+        if (!evidence.layout().profile().shortRetention()) {
             return new Log(seen);
         }
-        // A lost region's watcher is never told that a commit which it saw below the cut was undone.
-        Log other = new Log(readsOf(finalReader(site.other(), true)));
+        Log other = new Log(readsOf(finalReader(site.other(), committed)));
         return new Log(seen.stream()
-                .filter(read -> other.holds(read)
-                        || evidence.excuses().failoversSeenBy(read).findAny().isEmpty())
+                .filter(read -> other.holds(read) || !mayBeUndone(read, committed))
                 .toList());
+    }
+
+    /**
+     * A watcher is never told that a commit which it saw below the cut was undone. Nor is it seen to go back over a dropped
+     * record whose offset now holds a marker.
+     */
+    private boolean mayBeUndone(Read read, boolean committed) {
+        Optional<Sent> record = sendOf(read);
+        return (tears.discarded(read) && record.filter(tears::discarded).isPresent())
+                || evidence.excuses()
+                        .failoversSeenBy(read)
+                        .anyMatch(flip -> committed
+                                || (Excuses.pastCut(flip, number, read.offset())
+                                        && record.filter(old -> old.sentUs() < flip.endUs())
+                                                .isPresent()));
     }
 
     /** Whether retention took this offset before a watcher got to it, so that its recording says nothing of it. */

@@ -210,6 +210,17 @@ class CheckerTest {
     }
 
     @Test
+    void withShortRetentionForgetsALostRecordWhoseOffsetNowHoldsAMarker() throws IOException {
+        Sent newer = story.stored(PLAIN, CUT);
+        story.events.removeIf(event -> event.equals(newer) || (event instanceof Read read && read.id() == newer.id()));
+        story.shortenRetention();
+        story.assertPasses();
+
+        story.events.add(read(Role.WATCHER.at(Site.EAST), story.lost(PLAIN), 90));
+        assertBroken(Rule.COPIES_EQUAL, "at offset 3");
+    }
+
+    @Test
     void p5CatchesAHangingTransaction() throws IOException {
         story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(Site.WEST), 2, 5));
         assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 2");
