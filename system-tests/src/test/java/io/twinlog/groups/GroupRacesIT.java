@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +52,7 @@ class GroupRacesIT {
     private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
     private static final TopicPartition OFFLINE = new TopicPartition("offline", 0);
     private static final TopicPartition IDLE = new TopicPartition("idle", 0);
+    private static final TopicPartition TORN = new TopicPartition("torn", 0);
     private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(5);
 
     private Sandbox sandbox;
@@ -69,7 +71,7 @@ class GroupRacesIT {
                         .setting(WEST, "offsets.retention.check.interval.ms", "200"));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
-        east.createTopics(1, ORDERS.topic(), OFFLINE.topic(), IDLE.topic());
+        east.createTopics(1, ORDERS.topic(), OFFLINE.topic(), IDLE.topic(), TORN.topic());
         east.produce(ORDERS, 100);
         east.reset("group", ORDERS, 1);
         west.awaitOffset("group", ORDERS, 1);
@@ -152,18 +154,31 @@ class GroupRacesIT {
     void aCoordinatorThatRestartsWithoutItsTailWritesNothingInItsOldEpoch() throws Exception {
         Node coordinator = leader(east, EAST, OFFSETS);
         Node follower = followers(east, EAST, OFFSETS).get(0);
-        long synced = Files.size(segment(coordinator));
+        // For a later case, it also loses the tail of a partition that only it holds.
+        east.place(TORN, List.of(coordinator.id()));
+        east.produce(TORN, 5);
+        Map<Path, Long> synced = new HashMap<>();
+        for (TopicPartition partition : List.of(OFFSETS, TORN)) {
+            synced.put(segment(coordinator, partition), Files.size(segment(coordinator, partition)));
+        }
         east.reset("group", ORDERS, 5);
+        east.produce(TORN, 5);
+        west.awaitEnd(TORN, 10);
 
         sandbox.kill(coordinator.name());
-        try (FileChannel file = FileChannel.open(segment(coordinator), StandardOpenOption.WRITE)) {
-            file.truncate(synced);
+        for (var size : synced.entrySet()) {
+            try (FileChannel file = FileChannel.open(size.getKey(), StandardOpenOption.WRITE)) {
+                file.truncate(size.getValue());
+            }
         }
         // Until its old session ends, the metadata still names it the leader.
         sandbox.start(coordinator.name());
 
-        soon().until(() -> Files.mismatch(segment(coordinator), segment(follower)) < 0);
+        soon().until(() -> Files.mismatch(segment(coordinator, OFFSETS), segment(follower, OFFSETS)) < 0);
         soon().until(() -> east.describe(OFFSETS).isr().size() == 3);
+        east.admin(
+                admin -> admin.electLeaders(ElectionType.UNCLEAN, Set.of(TORN)).partitions());
+        west.awaitEnd(TORN, 5);
     }
 
     @Test
@@ -171,6 +186,7 @@ class GroupRacesIT {
     void aConsumerWaitsForALateCutAndAMemberWithoutOffsetsKeepsItsPlace() throws Exception {
         Node cutter = leader(west, WEST, ORDERS);
         Node absent = followers(west, WEST, ORDERS).get(0);
+        west.place(TORN, List.of(cutter.id()));
         try (RunningConsumer idle = new RunningConsumer(Clients.following(sandbox), "idle", "consumer", IDLE)) {
             soon().until(idle::isAssigned);
             // It follows the member in the same log.
@@ -210,6 +226,17 @@ class GroupRacesIT {
 
     @Test
     @Order(7)
+    void aLateCutDoesNotClaimWhatWasDroppedToFollowTheWriter() {
+        west.produce(TORN, 1);
+
+        assertThat(sandbox.twinlog(WEST, "history").path("events"))
+                .filteredOn(event -> event.path("kind").asText().equals("cut"))
+                .flatExtracting(event -> event.path("ranges").findValuesAsText("topic"))
+                .containsOnly(ORDERS.topic());
+    }
+
+    @Test
+    @Order(8)
     void aRejoinDoesNotCorruptAnAnswerThatIsOnItsWay() throws Exception {
         sandbox.start(WEST);
         sandbox.start(EAST);
@@ -240,8 +267,8 @@ class GroupRacesIT {
         return new OffsetAndMetadata(152, all.get(all.size() - 1).leaderEpoch(), "");
     }
 
-    private static Path segment(Node broker) {
-        return Path.of(broker.logDir(), OFFSETS.toString(), "00000000000000000000.log");
+    private static Path segment(Node broker, TopicPartition partition) {
+        return Path.of(broker.logDir(), partition.toString(), "00000000000000000000.log");
     }
 
     private Breakpoint holdReplication(Node follower) throws Exception {

@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -211,7 +212,7 @@ final class Cutter {
         List<AbortedTransaction> aborted = new ArrayList<>();
         List<Suffix> suffixes = new ArrayList<>();
         // An earlier leader may have made the cut, and only the quarantine then knows what it dropped.
-        List<Suffix> earlier = repeated && !durable.isEmpty() ? saved(link).toList() : List.of();
+        List<Suffix> earlier = repeated && !durable.isEmpty() ? savedByCuts(link) : List.of();
         for (Leader leader : durable) {
             UnifiedLog log = leader.log();
             Lineage lineage = Logs.lineage(log);
@@ -268,6 +269,18 @@ final class Cutter {
         Quarantine quarantine = broker.service(Quarantine.class);
         return Stream.of(link.state().localBand() - 1, link.state().localBand())
                 .flatMap(generation -> quarantine.saved(link.name(), generation).stream());
+    }
+
+    /** The rest was dropped to follow the writer's unclean election, and can begin at the cut too. */
+    private List<Suffix> savedByCuts(Link link) {
+        List<Suffix> saved = saved(link).toList();
+        if (saved.isEmpty()) {
+            return saved;
+        }
+        Set<Suffix> followed = Losses.recorded(broker, link, link.state().localBand() - 1, Losses.Kind.TRUNCATION)
+                .flatMap(event -> event.ranges().stream())
+                .collect(Collectors.toSet());
+        return saved.stream().filter(suffix -> !followed.contains(suffix)).toList();
     }
 
     static boolean isOf(Suffix suffix, Leader leader) {

@@ -37,8 +37,12 @@ final class Losses {
 
     /** Blocks. The events of one kind in the link's generation. */
     static Stream<Event> recorded(Broker broker, Link link, Kind kind) {
+        return recorded(broker, link, link.generation(), kind);
+    }
+
+    static Stream<Event> recorded(Broker broker, Link link, int generation, Kind kind) {
         return broker.service(History.class).events(link.name(), kind.word).stream()
-                .filter(event -> event.generation() == link.generation());
+                .filter(event -> event.generation() == generation);
     }
 
     static Steps.Gaps gaps(Broker broker, Link link) {
