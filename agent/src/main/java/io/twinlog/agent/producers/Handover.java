@@ -194,23 +194,25 @@ public final class Handover implements Component {
         Futures.await(Futures.all(Shard.led(broker).keySet().stream()
                 .map(index -> CompletableFuture.runAsync(
                         () -> {
-                            if (succeeds(() -> step.accept(Shard.loaded(broker, index)), deadline)) {
-                                done.add(index);
-                            }
+                            obstacle(() -> step.accept(Shard.loaded(broker, index)), deadline)
+                                    .ifPresentOrElse(
+                                            cause -> LOG.info("A flip waits for a transaction coordinator: {}", cause),
+                                            () -> done.add(index));
                         },
                         broker.threads().workers()))
                 .toList()));
         return new Steps.Coordinated(done, Shard.partitions(broker).size(), names.get());
     }
 
-    private static boolean succeeds(Runnable attempt, long deadline) {
+    /** What still keeps an attempt from succeeding at the deadline. */
+    private static Optional<String> obstacle(Runnable attempt, long deadline) {
         while (true) {
             try {
                 attempt.run();
-                return true;
+                return Optional.empty();
             } catch (NoAnswer e) {
                 if (System.nanoTime() - deadline > 0) {
-                    return false;
+                    return Optional.of(Futures.message(e));
                 }
                 LockSupport.parkNanos(RETRY_NANOS);
             }
@@ -234,7 +236,7 @@ public final class Handover implements Component {
         settlings.keySet().removeIf(key -> !allIds.contains(key.link()));
         for (Link link : standby) {
             // One shadow partition without a leader must not keep the others from being read.
-            led.forEach(partition -> succeeds(shadow(link, partition)::catchUp, System.nanoTime()));
+            led.forEach(partition -> obstacle(shadow(link, partition)::catchUp, System.nanoTime()));
         }
     }
 }
