@@ -38,7 +38,7 @@ enum Client {
         String connect = "socket.connection.setup.timeout.ms=3000";
         return this == LIBRDKAFKA
                 ? List.of("socket.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=5000", connect)
-                : List.of("request.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=5000", connect);
+                : List.of("request.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=2000", connect);
     }
 
     List<String> command(String bootstrapServers, List<String> moreSettings) {

@@ -26,7 +26,7 @@ final class Stage {
             "socket.connection.setup.timeout.ms",
             3_000,
             "metadata.recovery.rebootstrap.trigger.ms",
-            5_000);
+            2_000);
 
     final Layout layout;
     final Bootstraps addresses;
