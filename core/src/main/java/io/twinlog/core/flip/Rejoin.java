@@ -18,9 +18,6 @@ import java.util.function.Consumer;
 
 /** Makes a cluster in REJOINING a whole standby: an old writer, or the standby of a new or widened link. */
 final class Rejoin {
-    private static final Duration HEAD_START = Duration.ofSeconds(2);
-    private static final String RETIRING = "ending old transactions";
-
     private static final long LONGEST_HEAD_START_MS = 1000;
 
     private final Job job;
@@ -81,25 +78,17 @@ final class Rejoin {
         return Duration.ofMillis(Math.min(LONGEST_HEAD_START_MS, partitions / 2));
     }
 
-    /**
-     * Leaves nothing running of what this cluster did as the writer. The epoch jump reloads the coordinators and sets off every
-     * truncation, behind which their writes would queue, so they get a head start.
-     */
+    /** Leaves nothing running of what this cluster did as the writer. */
     static CompletableFuture<Done> endOwnGeneration(Job job) {
         LinkVersion at = job.link.at();
-        CompletableFuture<Done> retired = job.phase(
-                "retire_transactions",
-                RETIRING,
-                Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {}));
-        return retired.applyToEither(job.sleep(HEAD_START), done -> done)
-                .thenCompose(quiet -> job.phase(
+        return job.phase(
                         "raise_epochs",
                         "raising leader epochs",
-                        () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(at), Site.LONG)))
-                .thenCompose(raised -> {
-                    job.doing(RETIRING);
-                    return retired;
-                });
+                        () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(at), Site.LONG))
+                .thenCompose(raised -> job.phase(
+                        "retire_transactions",
+                        "ending old transactions",
+                        Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {})));
     }
 
     private CompletableFuture<Done> reconcilePartitions() {
