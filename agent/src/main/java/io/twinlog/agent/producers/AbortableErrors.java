@@ -1,5 +1,8 @@
 package io.twinlog.agent.producers;
 
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -28,6 +31,10 @@ final class AbortableErrors {
             Errors.INVALID_PRODUCER_ID_MAPPING,
             Errors.INVALID_TXN_STATE);
 
+    private static final int WAKE_AFTER_MS = 200;
+    /** Java producers send no later version of Produce under transaction version 1. */
+    private static final short LAST_OLD_PRODUCE = 11;
+
     private final Broker broker;
 
     AbortableErrors(Broker broker) {
@@ -45,18 +52,32 @@ final class AbortableErrors {
         return clientId != null && clientId.contains("-StreamThread-");
     }
 
+    /**
+     * After an abortable error, a Java client of transaction version 1 drops one queued request each time that something
+     * happens on a socket, or after a request timeout. A closed connection sets off several such events.
+     */
+    static void wake(Broker broker, Request request) {
+        CompletableFuture.delayedExecutor(WAKE_AFTER_MS, TimeUnit.MILLISECONDS, broker.threads().workers())
+                .execute(() -> broker.requests().apis().requestChannel().closeConnection(request, Map.of()));
+    }
+
     private AbstractResponse produced(Request request, AbstractResponse response) {
         if (request.body(ProduceRequest.class).transactionalId() == null) {
             return response;
         }
         LinkView view = broker.view();
+        boolean softened = false;
         for (TopicProduceResponse topic : ((ProduceResponse) response).data().responses()) {
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
                 Errors softer = softer(request, partition.errorCode());
                 if (softer != null && softens(request, view.linkOfTopic(Acknowledgements.topicName(view, topic)))) {
                     partition.setErrorCode(softer.code()).setErrorMessage(null);
+                    softened = true;
                 }
             }
+        }
+        if (softened && SequenceGaps.isJava(request.context()) && request.header().apiVersion() <= LAST_OLD_PRODUCE) {
+            wake(broker, request);
         }
         return response;
     }

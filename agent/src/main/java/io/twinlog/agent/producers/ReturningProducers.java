@@ -11,9 +11,6 @@ import io.twinlog.core.producers.Renewal;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
@@ -44,7 +41,6 @@ import scala.runtime.BoxedUnit;
  */
 final class ReturningProducers {
     private static final int MAX_REMEMBERED = 100_000;
-    private static final int WAKE_AFTER_MS = 200;
     private static final int DEFAULT_TIMEOUT_MS = 60_000;
     /** From this version of EndTxn on, the answer carries the producer's next ID and epoch. */
     private static final short END_GIVES_IDENTITY = 5;
@@ -214,9 +210,7 @@ final class ReturningProducers {
                                     new AddPartitionsToTxnResponseData().setResultsByTopicV3AndBelow(results)));
             return true;
         }
-        CompletableFuture.delayedExecutor(
-                        WAKE_AFTER_MS, TimeUnit.MILLISECONDS, broker.threads().workers())
-                .execute(() -> broker.requests().apis().requestChannel().closeConnection(request, Map.of()));
+        AbortableErrors.wake(broker, request);
         return fail(request, Errors.UNKNOWN_PRODUCER_ID);
     }
 
