@@ -1,5 +1,6 @@
 package io.twinlog.agent.follow;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.List;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -24,16 +25,34 @@ final class BrokerLists {
         if (!usesTopics(response) && isAdmin(request.header().clientId())) {
             return;
         }
-        var brokers = response.data().brokers();
         for (Node spare : spares) {
-            int id = brokers.find(spare.id()) == null ? spare.id() : ALIAS_OFFSET + spare.id() % ALIAS_OFFSET;
-            if (brokers.find(id) == null) {
-                brokers.add(new MetadataResponseBroker()
-                        .setNodeId(id)
-                        .setHost(spare.host())
-                        .setPort(spare.port())
-                        .setRack(spare.rack()));
-            }
+            add(response, response.data().brokers().find(spare.id()) == null ? spare.id() : alias(spare), spare);
+        }
+    }
+
+    /**
+     * Adds one broker of a cluster that does not answer. It may be back, and promoted, before the client asks again. Under
+     * an alias the client has no socket to it, and so tries it only when it has no other.
+     */
+    static void addLastResort(MetadataResponse response, List<Node> spares) {
+        if (usesTopics(response) && !spares.isEmpty()) {
+            Node spare = spares.get(ThreadLocalRandom.current().nextInt(spares.size()));
+            add(response, alias(spare), spare);
+        }
+    }
+
+    private static int alias(Node spare) {
+        return ALIAS_OFFSET + spare.id() % ALIAS_OFFSET;
+    }
+
+    private static void add(MetadataResponse response, int id, Node spare) {
+        var brokers = response.data().brokers();
+        if (brokers.find(id) == null) {
+            brokers.add(new MetadataResponseBroker()
+                    .setNodeId(id)
+                    .setHost(spare.host())
+                    .setPort(spare.port())
+                    .setRack(spare.rack()));
         }
     }
 
@@ -59,7 +78,7 @@ final class BrokerLists {
     }
 
     /** An admin client names no topic when it asks for the brokers, all of which it may then call. */
-    static boolean usesTopics(MetadataResponse response) {
+    private static boolean usesTopics(MetadataResponse response) {
         return !response.data().topics().isEmpty();
     }
 

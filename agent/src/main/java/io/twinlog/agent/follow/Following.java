@@ -1,5 +1,7 @@
 package io.twinlog.agent.follow;
 
+import java.util.List;
+import org.apache.kafka.common.Node;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
@@ -219,14 +221,17 @@ public final class Following implements Component {
         }
         Watch watch = watch(link);
         String listener = Directions.listener(request);
+        List<Node> theirs = watch.peer().brokers(listener);
         if (link.phase().mirrors() || watch.route(link) == Route.AWAY) {
             BrokerLists.keepOnly(broker.brokerId(), metadata);
-            BrokerLists.addSpares(request, metadata, watch.peer().brokers(listener));
+            BrokerLists.addSpares(request, metadata, theirs);
         } else if (isFailingOver(link)) {
-            // No spares: each socket that a client still has to the lost region would cost it a request timeout.
             BrokerLists.capEpochs(EpochBands.firstEpoch(link.state().localBand()) - 1, metadata);
+            BrokerLists.addLastResort(metadata, theirs);
+        } else if (watch.peerIsWorthListing(link)) {
+            BrokerLists.addSpares(request, metadata, theirs);
         } else {
-            BrokerLists.addSpares(request, metadata, watch.spares(link, listener, BrokerLists.usesTopics(metadata)));
+            BrokerLists.addLastResort(metadata, theirs);
         }
         return response;
     }

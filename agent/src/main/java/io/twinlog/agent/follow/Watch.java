@@ -8,13 +8,10 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Route;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps what one link's following listeners go by: a recent view of the other cluster, and the state of the lease. */
@@ -82,24 +79,13 @@ final class Watch {
     }
 
     /**
-     * The other cluster's brokers that a writer, or one about to be, lists beside its own.
-     *
-     * <p>A region often loses its line before it dies, and its clients must not forget the standby in between. In a long
-     * outage one broker is enough for that, and costs new clients little. But they must forget a region that is failed over:
-     * each socket that they still have to it would cost a request timeout.
-     *
-     * @param usesTopics false for an admin client that is about to call every listed broker
+     * Whether a writer lists all of the other cluster's brokers beside its own, and not just one. A region often loses its
+     * line before it dies. But one that was failed over may be silent, and each socket to it would cost a request timeout.
      */
-    List<Node> spares(Link link, String listener, boolean usesTopics) {
+    boolean peerIsWorthListing(Link link) {
         Heard last = heard;
-        List<Node> all = last.layout().brokers(listener);
-        boolean heardAsWriter = last.standbyOf() == link.generation();
-        if (last.isFresh() || (heardAsWriter && System.nanoTime() - last.nanos() < LISTED_NANOS)) {
-            return all;
-        }
-        return heardAsWriter && usesTopics && !all.isEmpty()
-                ? List.of(all.get(ThreadLocalRandom.current().nextInt(all.size())))
-                : List.of();
+        return last.isFresh()
+                || (last.standbyOf() == link.generation() && System.nanoTime() - last.nanos() < LISTED_NANOS);
     }
 
     private void tick() {
@@ -138,7 +124,7 @@ final class Watch {
             return;
         }
         Spares known = new Spares(last.standbyOf(), last.layout().hosts);
-        boolean current = link.phase() == Phase.WRITING && last.isFresh() && last.standbyOf() == link.generation();
+        boolean current = link.phase() == Phase.WRITING && (stored.isEmpty() || (last.isFresh() && last.standbyOf() == link.generation()));
         if (current && broker.isDriver() && storing.isDone() && !stored.equals(Optional.of(known))) {
             storing = known.store(broker, link);
         }

@@ -266,8 +266,11 @@ class ProducersIT {
         assertThat(west.produce(PROBES, PROBER, 0, 1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         Futures.await(failover);
         assertThat(values(WEST, PROBES)).containsExactly("first");
+        // One of west's stays listed for the next failover, but under an ID to which no client has a socket.
         assertThat(Wire.metadata(sandbox.east().clients().split(",")[0], PROBES).brokersById())
-                .containsOnlyKeys(101, 102, 103);
+                .containsKeys(101, 102, 103)
+                .doesNotContainKeys(201, 202, 203)
+                .hasSize(4);
         // Even a client that knows only west, and has lost every connection, is shown the way out.
         MetadataResponse wayOut = Wire.metadata(sandbox.west().clients().split(",")[0], PROBES);
         assertThat(wayOut.brokersById()).containsKeys(101, 102, 103);
