@@ -1,5 +1,9 @@
 package io.twinlog.agent.producers;
 
+import kafka.coordinator.transaction.TransactionMarkerChannelManager;
+import kafka.coordinator.transaction.TransactionCoordinator;
+import java.lang.reflect.Field;
+import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
@@ -40,6 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Handover implements Component {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+    private static final Field MARKERS = Private.field(TransactionCoordinator.class, "txnMarkerChannelManager");
     private static final long SHORT_SHADOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final Duration READ_AHEAD_PAUSE = Duration.ofSeconds(1);
     private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -68,7 +73,8 @@ public final class Handover implements Component {
                     shard -> Futures.await(settled(link, shard, call.lossy(), call.abortedProducers())), List::of);
         });
         broker.calls().serve(Steps.RetireTransactions.class, Access.NODE, (call, caller) -> {
-            Retirement retirement = new Retirement(broker, broker.awaitLink(call.link()));
+            var markers = (TransactionMarkerChannelManager) Private.run(() -> MARKERS.get(Shard.coordinator(broker)));
+            Retirement retirement = new Retirement(broker, markers, broker.awaitLink(call.link()));
             return onEachShard(retirement::retire, retirement::aborted);
         });
     }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
@@ -17,12 +18,14 @@ import scala.runtime.BoxedUnit;
 /** Ends an old writer's transactions, and marks its transactional IDs as ones that the new writer now speaks for. */
 final class Retirement {
     private final Broker broker;
+    private final TransactionMarkerChannelManager markers;
     private final Link link;
     /** What was open, as it was before the abort made it look like an orderly end. */
     private final Map<String, Entry> aborted = new ConcurrentHashMap<>();
 
-    Retirement(Broker broker, Link link) {
+    Retirement(Broker broker, TransactionMarkerChannelManager markers, Link link) {
         this.broker = broker;
+        this.markers = markers;
         this.link = link;
     }
 
@@ -40,6 +43,8 @@ final class Retirement {
             shard.requireEnoughReplicas();
             open.stream().filter(entry -> entry.id().state() == State.OPEN).forEach(this::abort);
             broker.server().replicaManager().tryCompleteActions();
+            // Kafka retries a refused completion only when this thread wakes, which without markers takes up to 30 s.
+            markers.wakeup();
             throw new NoAnswer("transaction " + open.get(0).name() + " has not ended");
         }
         int tag = Marking.tag(link.spec().id());
