@@ -77,7 +77,8 @@ final class ReturningProducers {
         }
         var state = Shard.coordinator(broker).transactionManager().getTransactionState(asked.id());
         if (state.isLeft()) {
-            return false;
+            // Left to Kafka, the load could end first, and Kafka would fence a producer that is yet to be carried over.
+            return !promoted().isEmpty() && isAuthorized(request, asked) && fail(request, state.swap().toOption().get());
         }
         Option<CoordinatorEpochAndTxnMetadata> found = state.toOption().get();
         Entry entry = found.isEmpty() ? null : Entry.of(found.get().transactionMetadata());
@@ -100,13 +101,19 @@ final class ReturningProducers {
     /** A partition's leader adds partitions on its producers' behalf, which would bring a retired entry back to life. */
     private boolean awaitsSettling(Request request) {
         return request.body().data() instanceof AddPartitionsToTxnRequestData add
-                && add.transactions().stream()
-                        .flatMap(one -> Shard.coordinator(broker)
-                                .transactionManager()
-                                .getTransactionMetadata(one.transactionalId())
-                                .stream())
-                        .filter(kafkas -> Marking.decode(kafkas.txnStartTimestamp()) != null)
-                        .anyMatch(kafkas -> awaitsSettling(kafkas.transactionalId(), Entry.of(kafkas)));
+                && add.transactions().stream().anyMatch(one -> mayBeRetired(one.transactionalId()));
+    }
+
+    private boolean mayBeRetired(String name) {
+        var state = Shard.coordinator(broker).transactionManager().getTransactionState(name);
+        if (state.isLeft()) {
+            return state.swap().toOption().get() == Errors.COORDINATOR_LOAD_IN_PROGRESS && !promoted().isEmpty();
+        }
+        return state.toOption()
+                .get()
+                .map(CoordinatorEpochAndTxnMetadata::transactionMetadata)
+                .exists(kafkas ->
+                        Marking.decode(kafkas.txnStartTimestamp()) != null && awaitsSettling(name, Entry.of(kafkas)));
     }
 
     private boolean awaitsSettling(String name, @Nullable Entry entry) {
