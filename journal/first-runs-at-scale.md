@@ -39,4 +39,4 @@ All had 12,000 partitions, 20,000 producers, 3,000 groups, 500 open transactions
 
 - Stock Kafka's own limit on these machines, without which the 842 MB/s says little.
 - Where the time goes between the command and the drain. At 2 x 48 the phases sum to 1.6 s of a 5.1 s command.
-- Why ending old transactions took 33.5 s of the 61 s rejoin.
+- Why ending old transactions took 33.5 s of the 61 s rejoin; [transactional-ids.md](transactional-ids.md) has the likely cause.

@@ -47,6 +47,59 @@ A coordinator's request is never kept. Its client may repeat it, and a late EndT
   moved one of the four within 29 s. Failing every other one moved eight of eight, in about 8 s. The test's own failure was
   not reproduced, so the same cause there is an inference.
 
+## Crossing before the link opens
+
+Clients used to learn of the new writer only once it wrote, and then fetched metadata and opened connections. But neither a
+handover nor a promotion has a way back. So the old writer now redirects at the handover, a promoting cluster names its own
+leaders, and the writes wait there. Earlier than that is unsafe: a client that has seen the next band cannot return to a writer
+that reopens. It also takes the old writer off the path sooner, which matters because a Java producer stops sending to a whole
+new broker while one of its partitions still waits for an answer from an old one.
+
+Write gaps in seconds, alternately on one idle 32-core machine (2 x 3 brokers, 1,500 partitions, 100 plain and 100 transactional
+producers, 60 ms):
+
+| | First switchover | Second | Third |
+|---|---|---|---|
+| Redirect at the open | 2.46, 2.04, 2.66 | 1.28, 2.29, 1.57 | 1.24, 0.91, 1.19 |
+| Redirect at the handover | 2.00, 1.89, 2.17 | 1.70, 1.48, 1.48 | 1.08, 1.64, 1.28 |
+
+The gain is small, and shows only on brokers that have never taken a write, as in a real flip. On a saturated 8-core machine it
+was no gain or a loss (worst gaps of 2.7 to 4.2 s against 2.6 to 3.6 s): with one set of cores, overlap buys nothing. The second
+row also retired transactions first ([transactional-ids.md](transactional-ids.md)). The cost of building Metadata answers was
+looked at and left: a redirect shares its partitions' objects, and real clients ask only for their own topics.
+
+It broke two things, both found by drills within the hour:
+
+- **A consumer could skip records.** An isolated writer still answers for groups during the lease wait. A consumer that already had
+  the new epoch could take an offset beyond the cut from it, and librdkafka checks an offset only at the next change of epoch. The
+  alarm was first taken for a false one. A cluster that is being failed over to now names the last epoch of the old band.
+- **Old-protocol Java producers slept for 30 s**, 4 of 502. Their waiting write failed at the open while requests were queued for the
+  coordinator. It is the sleep described in [transactional-ids.md](transactional-ids.md), with the same cure.
+
+## Never forgetting the standby
+
+A Java client with default settings that knows no broker of the other cluster is stranded for up to five minutes. Drills found two
+ways to forget: the writer's brokers restarted while the line was cut, and a second failover came a minute after the first. The
+standby's brokers are now stored with the link, and one is always listed. Listing all would cost a request timeout for each idle
+socket to a silent region. One under an alias has no socket, so the client tries it last.
+
+## A silent region
+
+The client's source shows that the rebootstrap trigger also ends its wait for each bootstrap server, and that it tries the one
+least recently tried. So the wait is bounded after all, and the trigger is the lever. Flip times in seconds, alternately, on 8 cores:
+
+| Leaders named | Request timeout | Trigger | Runs |
+|---|---|---|---|
+| At the open | 5 s | 5 s | 20.5, 16.0, 20.2, 20.4 |
+| During the promotion | 5 s | 5 s | 14.1, 16.2, 19.3, 19.8 |
+| During the promotion | 5 s | 2 s | 15.8, 13.6, 12.2, 14.1 |
+| During the promotion | 3.5 s | 2 s | 10.9, 10.6, 10.0, 12.3 |
+
+The third is documented; the fourth would change every request. Two secured drills at 8 MB/s on a saturated machine passed with it.
+
+librdkafka asks for metadata once for each connection that it loses, which no answer can change, and again for each partition that
+is refused. Requests used to be refused 3 s into the 4 s lease wait, and now wait through it.
+
 ## Keeping a listener to its link
 
 Filtering each request type would have meant rewriting fetch sessions, offsets, groups and admin calls. Two hooks on Kafka's

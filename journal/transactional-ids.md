@@ -81,3 +81,28 @@ the log, since Kafka's entry has no field left once the ID is in use again.
 
 Spanning transactions were refused only when they added a partition. One that was open while a link was made or altered could
 still commit. Now the commit is checked too. Its application would have been refused from its next transaction on anyway.
+
+## Where a transactional producer's time went
+
+Drills showed up to 18 s until the last new commit. Much of that was the figure: it waits for a transaction that begins after the
+command has ended, the load holds each open for up to 2 s, and aborts one in ten. Taken at a moment with no flip, it gave 6.8 and
+7.9 s, against 7.6 and 7.8 s with one. `commit_wait_s` now measures only the waiting. With 500 producers on a saturated machine
+the figure was 49 s, but commits then took 16 s outside flips too; see [recovery-point.md](recovery-point.md).
+
+## Why retiring was slow
+
+It took 33.5 s of one rejoin at 2 x 48, and 20 s of a small one. Neither left its logs. Two causes were found:
+
+- **It is the first step that must replicate anything**, three writes in a row, just as the epoch jump sets off every truncation. Logs
+  of a 2 x 10 run show both ending together. Retiring before the jump ("Retire transactions before the epoch jump") cut the step from
+  1.7-3.8 s to 0.8-1.1 s on 8 cores, but made no rejoin shorter: 20.2, 16.2 and 17.9 s against 12.2, 16.2 and 18.0 s on 32 cores. It
+  was taken back.
+- **Kafka's marker thread sleeps for up to 30 s.** A completion that the log refuses, as with too few replicas after a restart, is
+  retried only when that thread next wakes. A writer's markers wake it all the time; an old writer has none. That fits both long
+  waits, but was read from Kafka's code and not reproduced. Retiring now wakes it, and a broker logs what it waits for.
+
+## A coordinator that was offline
+
+Its first test failed in one run of three with `INVALID_PRODUCER_ID_MAPPING`, which is fatal. A request that met a loading coordinator
+was left to Kafka to refuse. If the load ended between the two looks, Kafka found no such ID, since none had been carried over yet.
+The cause was read from the code. The refusal is now given from the first look.

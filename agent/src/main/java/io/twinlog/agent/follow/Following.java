@@ -1,7 +1,5 @@
 package io.twinlog.agent.follow;
 
-import java.util.List;
-import org.apache.kafka.common.Node;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
@@ -18,9 +16,11 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Route;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;

@@ -124,7 +124,8 @@ final class Watch {
             return;
         }
         Spares known = new Spares(last.standbyOf(), last.layout().hosts);
-        boolean current = link.phase() == Phase.WRITING && (stored.isEmpty() || (last.isFresh() && last.standbyOf() == link.generation()));
+        boolean current = link.phase() == Phase.WRITING
+                && (stored.isEmpty() || (last.isFresh() && last.standbyOf() == link.generation()));
         if (current && broker.isDriver() && storing.isDone() && !stored.equals(Optional.of(known))) {
             storing = known.store(broker, link);
         }

@@ -1,13 +1,13 @@
 package io.twinlog.agent.producers;
 
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.core.link.Link;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -57,7 +57,8 @@ final class AbortableErrors {
      * happens on a socket, or after a request timeout. A closed connection sets off several such events.
      */
     static void wake(Broker broker, Request request) {
-        CompletableFuture.delayedExecutor(WAKE_AFTER_MS, TimeUnit.MILLISECONDS, broker.threads().workers())
+        CompletableFuture.delayedExecutor(
+                        WAKE_AFTER_MS, TimeUnit.MILLISECONDS, broker.threads().workers())
                 .execute(() -> broker.requests().apis().requestChannel().closeConnection(request, Map.of()));
     }
 
@@ -76,7 +77,9 @@ final class AbortableErrors {
                 }
             }
         }
-        if (softened && SequenceGaps.isJava(request.context()) && request.header().apiVersion() <= LAST_OLD_PRODUCE) {
+        if (softened
+                && SequenceGaps.isJava(request.context())
+                && request.header().apiVersion() <= LAST_OLD_PRODUCE) {
             wake(broker, request);
         }
         return response;

@@ -1,14 +1,11 @@
 package io.twinlog.agent.producers;
 
-import kafka.coordinator.transaction.TransactionMarkerChannelManager;
-import kafka.coordinator.transaction.TransactionCoordinator;
-import java.lang.reflect.Field;
-import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.NoAnswer;
@@ -21,6 +18,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.report.Problem;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +32,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import kafka.coordinator.transaction.TransactionCoordinator;
+import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
@@ -10,6 +9,7 @@ import io.twinlog.core.producers.TransactionalId.State;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.common.TransactionVersion;

@@ -78,7 +78,9 @@ final class ReturningProducers {
         var state = Shard.coordinator(broker).transactionManager().getTransactionState(asked.id());
         if (state.isLeft()) {
             // Left to Kafka, the load could end first, and Kafka would fence a producer that is yet to be carried over.
-            return !promoted().isEmpty() && isAuthorized(request, asked) && fail(request, state.swap().toOption().get());
+            return !promoted().isEmpty()
+                    && isAuthorized(request, asked)
+                    && fail(request, state.swap().toOption().get());
         }
         Option<CoordinatorEpochAndTxnMetadata> found = state.toOption().get();
         Entry entry = found.isEmpty() ? null : Entry.of(found.get().transactionMetadata());
@@ -107,7 +109,8 @@ final class ReturningProducers {
     private boolean mayBeRetired(String name) {
         var state = Shard.coordinator(broker).transactionManager().getTransactionState(name);
         if (state.isLeft()) {
-            return state.swap().toOption().get() == Errors.COORDINATOR_LOAD_IN_PROGRESS && !promoted().isEmpty();
+            return state.swap().toOption().get() == Errors.COORDINATOR_LOAD_IN_PROGRESS
+                    && !promoted().isEmpty();
         }
         return state.toOption()
                 .get()
