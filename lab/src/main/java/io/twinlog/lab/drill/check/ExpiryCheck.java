@@ -20,7 +20,11 @@ record ExpiryCheck(Evidence evidence) implements Check {
             String told = reset.reader() + " was told " + Clock.format(reset.atUs()) + " that offset " + reset.offset()
                     + " is outside the log";
             if (reset.logStart() > reset.offset()) {
-                judgeGap(partition, reset, told + ", which began at " + reset.logStart());
+                judgeGap(
+                        partition,
+                        reset,
+                        reset.reader() + " needed offset " + reset.offset() + " and was told "
+                                + Clock.format(reset.atUs()) + " that the log began at " + reset.logStart());
             } else if (reset.reader().site().isEmpty() && !partition.tears.beyond(reset.offset(), reset.atUs())) {
                 boolean expired = partition
                         .log

@@ -74,7 +74,7 @@ final class PartitionHistory {
             } else if (event instanceof Made e) {
                 made.add(e);
             } else if (event instanceof OutOfRange e) {
-                resets.add(e);
+                resets.add(fromCut(e));
             }
         }
         Site writer = evidence.timeline().lastWriter();
@@ -127,6 +127,19 @@ final class PartitionHistory {
                                 || (Excuses.pastCut(flip, number, read.offset())
                                         && record.filter(old -> old.sentUs() < flip.endUs())
                                                 .isPresent()));
+    }
+
+    /** A watcher of a lost region that had read past the cut has missed the new history from there on. */
+    private OutOfRange fromCut(OutOfRange reset) {
+        long from = evidence.timeline().flips().stream()
+                .filter(flip -> flip.failover()
+                        && reset.reader().site().equals(Optional.of(flip.from()))
+                        && reset.logStart() > reset.offset())
+                .filter(flip -> reset.atUs() > flip.endUs()
+                        && reset.atUs() < evidence.excuses().nextFlipUs(flip))
+                .map(flip -> flip.cuts().getOrDefault(number, reset.offset()))
+                .reduce(reset.offset(), Math::min);
+        return new OutOfRange(number, reset.reader(), from, reset.logStart(), reset.atUs());
     }
 
     /** Whether retention took this offset before a watcher got to it, so that its recording says nothing of it. */

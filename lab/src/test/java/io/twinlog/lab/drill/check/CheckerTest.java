@@ -351,6 +351,15 @@ class CheckerTest {
     }
 
     @Test
+    void aLostRegionsWatcherMissesWhatExpiredFromTheCutOn() throws IOException {
+        story.forgetReads(PLAIN, CUT, Role.SCANNER.at(Site.EAST)::equals);
+        story.forgetReads(PLAIN, 4, Role.SCANNER.at(Site.EAST)::equals);
+        story.shortenRetention();
+        story.events.add(new OutOfRange(PLAIN, Role.WATCHER.at(Site.EAST), 4, 5, us(108)));
+        assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("read-before-expiry");
+    }
+
+    @Test
     void p1CatchesALogStartThatMovedBeforeItsTime() throws IOException {
         story.forgetReads(PLAIN, 1, reader -> true);
         story.shortenRetention();
