@@ -52,7 +52,8 @@ The last column also has the cache of how far readers may go, which took 0.2 of 
   scans that every request makes, at about 20 microseconds a partition in all.
 - That a slow rejoin at scale was the feeds' fault. The median standby broker was a third busy and three were at 80%:
   after a region restarts, a few brokers lead most partitions until Kafka rebalances, five minutes later. Each broker now
-  asks for its own as soon as it is in sync (`Homecoming`).
+  asks for its own as soon as it is in sync (`Homecoming`). At 2 x 10 machines, 167 MB/s and 60 s away, a rejoin took
+  76.5 s before that, with four brokers leading nothing, and 42.3 s after. One run each.
 
 ## Why leaving copies out is safe
 

@@ -38,7 +38,7 @@ public final class Width {
 
     public synchronized int lanes(long nowNanos) {
         if (nowNanos - countedNanos >= STRAIN_NANOS) {
-            if (strained > 2 && strained > answers / 2) {
+            if (strained > 3 && strained > answers / 2) {
                 lanes = Math.min(MOST, lanes * 2);
                 strainNanos = nowNanos;
             } else if (nowNanos - strainNanos > CALM_NANOS) {
