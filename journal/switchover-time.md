@@ -54,3 +54,10 @@ The same runs found two faults.
   first would make a failover wait for that topic. A long report is now stored ahead in slices.
 
 The cuts are still one commit, at about 75 bytes a topic, which bounds a link at about 70,000 topics.
+
+## A slow reader that was the drill's
+
+Late in the work, `wide` showed switchovers of 20.9, 13.3 and 8.5 s whose last write came within 4.2 s. The last reader was always a light
+group. They had begun to ask for stable offsets, as stock consumers do. Kafka answers that only when the coordinator's earlier writes
+are replicated, and up to 250 light groups asked in turn on shared connections, where real groups have one each. With one request for all
+groups of a coordinator, the next run took 7.1, 5.1 and 4.1 s, at a load average of about 90.

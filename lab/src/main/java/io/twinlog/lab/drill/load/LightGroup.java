@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.internals.GroupCoordinatorNode;
@@ -82,8 +83,8 @@ final class LightGroup {
         commitUs = Clock.nowUs() + stage.random(client).nextLong(COMMIT_US);
     }
 
-    /** Sends the next request to the coordinator, if one is needed. There is only ever one. */
-    void advance(Wire wire, long nowUs) {
+    /** Commits, or lists itself as having to resume, if either is needed. It only ever has one request under way. */
+    void advance(Wire wire, long nowUs, Map<Node, Map<LightGroup, List<Cursor>>> resuming) {
         if (waiting || coordinator.isEmpty()) {
             return;
         }
@@ -100,7 +101,7 @@ final class LightGroup {
                 answered(Errors.NETWORK_EXCEPTION);
             }
         } else if (!lost.isEmpty()) {
-            resume(wire, coordinator.get(), lost);
+            resuming.computeIfAbsent(coordinator.get(), node -> new HashMap<>()).put(this, lost);
         } else if (wire.idle(coordinator.get())) {
             // A broker answers a connection in order, so queued commits would hold up those who must resume.
             commit(wire, coordinator.get(), nowUs);
@@ -130,39 +131,53 @@ final class LightGroup {
         });
     }
 
-    private void resume(Wire wire, Node node, List<Cursor> lost) {
-        waiting = true;
-        Map<Cursor, Optional<Integer>> epochs =
-                lost.stream().collect(Collectors.toMap(cursor -> cursor, cursor -> wire.leaderEpoch(cursor.partition)));
+    /** One request for all. Kafka answers each only once earlier commits are replicated, and a connection's in turn. */
+    static void resume(Wire wire, Node node, Map<LightGroup, List<Cursor>> lost) {
+        Map<Cursor, Optional<Integer>> epochs = new HashMap<>();
+        // As stock consumers ask. Otherwise Kafka answers from the high watermark, which is seconds old after all
+        // replicas crashed.
+        var data = new OffsetFetchRequestData().setRequireStable(true);
+        lost.forEach((group, cursors) -> {
+            group.waiting = true;
+            cursors.forEach(cursor -> epochs.put(cursor, wire.leaderEpoch(cursor.partition)));
+            data.groups()
+                    .add(new OffsetFetchRequestGroup().setGroupId(group.name).setTopics(topicsOf(cursors)));
+        });
+        wire.send(
+                node,
+                OffsetFetchRequest.Builder.forTopicNames(data, false),
+                OffsetFetchResponse.class,
+                response -> lost.forEach((group, cursors) -> {
+                    var answer = response.map(r -> r.group(group.name));
+                    if (group.answered(answer.map(LightGroup::errorOf).orElse(Errors.NETWORK_EXCEPTION))) {
+                        seek(cursors, answer.orElseThrow(), epochs);
+                    }
+                }));
+    }
+
+    private static List<OffsetFetchRequestTopics> topicsOf(List<Cursor> cursors) {
         List<OffsetFetchRequestTopics> topics = new ArrayList<>();
-        lost.stream()
+        cursors.stream()
                 .collect(Collectors.groupingBy(
                         cursor -> cursor.partition.topic(),
                         Collectors.mapping(cursor -> cursor.partition.partition(), Collectors.toList())))
                 .forEach((topic, indexes) ->
                         topics.add(new OffsetFetchRequestTopics().setName(topic).setPartitionIndexes(indexes)));
-        // As stock consumers ask. Otherwise Kafka answers from the high watermark, which is seconds old after all
-        // replicas crashed.
-        var data = new OffsetFetchRequestData()
-                .setRequireStable(true)
-                .setGroups(
-                        List.of(new OffsetFetchRequestGroup().setGroupId(name).setTopics(topics)));
-        wire.send(node, OffsetFetchRequest.Builder.forTopicNames(data, false), OffsetFetchResponse.class, response -> {
-            var group = response.map(r -> r.group(name));
-            if (answered(group.map(LightGroup::errorOf).orElse(Errors.NETWORK_EXCEPTION))) {
-                Map<TopicPartition, Long> offsets = new HashMap<>();
-                group.orElseThrow()
-                        .topics()
-                        .forEach(topic -> topic.partitions()
-                                .forEach(p -> offsets.put(
-                                        new TopicPartition(topic.name(), p.partitionIndex()), p.committedOffset())));
-                epochs.forEach((cursor, epoch) -> {
-                    cursor.offset = Math.max(0, offsets.getOrDefault(cursor.partition, 0L));
-                    cursor.leaderEpoch = epoch;
-                    cursor.uncommitted = false;
-                });
-            }
-        });
+        return topics;
+    }
+
+    private static void seek(
+            List<Cursor> cursors, OffsetFetchResponseGroup answer, Map<Cursor, Optional<Integer>> epochs) {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        answer.topics()
+                .forEach(topic -> topic.partitions()
+                        .forEach(p -> offsets.put(
+                                new TopicPartition(topic.name(), p.partitionIndex()), p.committedOffset())));
+        for (Cursor cursor : cursors) {
+            cursor.offset = Math.max(0, offsets.getOrDefault(cursor.partition, 0L));
+            cursor.leaderEpoch = Objects.requireNonNull(epochs.get(cursor));
+            cursor.uncommitted = false;
+        }
     }
 
     private static Errors errorOf(OffsetFetchResponseGroup group) {

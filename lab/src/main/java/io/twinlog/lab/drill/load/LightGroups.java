@@ -55,9 +55,16 @@ final class LightGroups extends Worker {
                 if (!asking.isEmpty()) {
                     wire.anyReadyNode().ifPresent(node -> LightGroup.findCoordinators(wire, node, asking));
                 }
+                Map<Node, Map<LightGroup, List<Cursor>>> resuming = new HashMap<>();
                 groups.stream()
                         .sorted(Comparator.comparingLong(LightGroup::commitDueUs))
-                        .forEach(group -> group.advance(wire, nowUs));
+                        .forEach(group -> group.advance(wire, nowUs, resuming));
+                resuming.forEach((node, lost) -> {
+                    // A commit may have taken the connection meanwhile.
+                    if (wire.ready(node)) {
+                        LightGroup.resume(wire, node, lost);
+                    }
+                });
                 fetch(wire, nowUs);
                 wire.poll();
                 ready = ready || cursors().allMatch(cursor -> cursor.leaderEpoch.isPresent());
