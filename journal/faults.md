@@ -37,3 +37,9 @@ The first run failed `no-growth` twice over. Neither was a leak.
 |---|---|
 | About 580 descriptors a broker | Each truncation rolls a segment, which has a log file and often an index of aborts. They go with retention, and are now counted apart. So are the metadata snapshots that the drill asks for |
 | 8,383 KB of heap on one controller, in one step | The size of one more of the five 8 MiB buffers that Kafka's Raft client may pool. Growth must now show in two successive parts of the run |
+
+## Retention that overtakes a reader
+
+A run with 20 s of retention and a region away for 58 s cannot vouch for its records, so it must fail, but not as a
+loss. The first such run reported 63 breaches of P1 and P6 beside `read-before-expiry`: a lost region's watcher had read past the
+cut, so lost records stayed in its log, and its gap began too late. With both mended, the same recording fails that one rule.

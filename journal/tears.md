@@ -41,6 +41,7 @@ error comes before it has asked to commit. With a `flush` before the commit it r
 | Light groups resumed 2 s before their last acknowledged commit | Not a torn `__consumer_offsets`, as we first guessed: the replicas' logs were equal. After all replicas crash, Kafka answers an offset fetch from the checkpointed high watermark, unless it asks for stable offsets, as stock consumers do. Light groups now do |
 | A light group started over although its commit was in range | A later commit had timed out, was stored, and lay beyond the log. Failed commits are now recorded |
 | A failover dropped records of partitions without transactions | It listed the discarded history, which it was still dropping. Allowed where the range starts in a tear |
+| The standby showed a discarded commit 28 s after the first of two elections | It had been cut off until the second was over, and truncated 0.2 s later. The two now count as one in time |
 | Transactions hung, and hid later ones | Kafka's own: the marker was in the tear, and the load ended before the producer wrote there again |
 
 ## Errors in node logs

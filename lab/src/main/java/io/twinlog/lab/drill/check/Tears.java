@@ -22,7 +22,8 @@ import java.util.function.Predicate;
 final class Tears {
     private static final Tear UNSEEN = new Tear(0, Long.MAX_VALUE, Set.of());
 
-    private record Election(Fault fault, Tear tear) {
+    /** @param overUs the end of this election, or of the next if that followed at once, with the standby still cut off */
+    private record Election(Fault fault, Tear tear, long overUs) {
         /** A retry that Kafka only knows to be old is acknowledged without an offset. */
         boolean discarded(Sent sent) {
             return (sent.offset() < 0 || tear.contains(sent.offset()))
@@ -36,7 +37,7 @@ final class Tears {
 
         /** Whether a client could still have been acting on the discarded history. */
         boolean felt(long atUs) {
-            return atUs > fault.startUs() && atUs < fault.endUs() + Excuses.BUFFERED_US;
+            return atUs > fault.startUs() && atUs < overUs + Excuses.BUFFERED_US;
         }
     }
 
@@ -48,7 +49,12 @@ final class Tears {
         for (Fault fault : timeline.faults()) {
             Tear tear = fault.tears() == null ? UNSEEN : fault.tears().get(partition);
             if (fault.unclean() && tear != null) {
-                elections.add(new Election(fault, tear));
+                long overUs = timeline.faults().stream()
+                        .filter(next -> next.unclean() && next.startUs() < fault.endUs() + Clock.SECOND_US)
+                        .mapToLong(Fault::endUs)
+                        .max()
+                        .orElseThrow();
+                elections.add(new Election(fault, tear, overUs));
             }
         }
     }

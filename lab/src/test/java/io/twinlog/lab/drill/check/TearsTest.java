@@ -194,4 +194,16 @@ class TearsTest {
         tear(DEBITS, 6, 7);
         story.assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 5");
     }
+
+    @Test
+    void theStandbyMayServeADiscardedHistoryUntilElectionsBackToBackAreOver() throws IOException {
+        story.faults.add(new Fault("unclean", us(70), us(75), us(72), Map.of(PLAIN, new Tear(5, 6, Set.of()))));
+        Sent discarded = story.send(PLAIN, PRODUCER, 0, 5, 71);
+        story.events.add(read(Role.WATCHER.at(Site.EAST), discarded, 91));
+        story.events.add(read(Role.QUARANTINE.at(Site.EAST), discarded, 99));
+        story.faults.add(new Fault("later", us(80), us(90), us(85), Map.of()));
+        story.assertBroken(Rule.READ_RECORD_KEPT, "watcher-east");
+        story.faults.add(new Fault("at once", us(75), us(90), us(85), Map.of()));
+        story.assertPasses();
+    }
 }
