@@ -106,3 +106,13 @@ It took 33.5 s of one rejoin at 2 x 48, and 20 s of a small one. Neither left it
 Its first test failed in one run of three with `INVALID_PRODUCER_ID_MAPPING`, which is fatal. A request that met a loading coordinator
 was left to Kafka to refuse. If the load ended between the two looks, Kafka found no such ID, since none had been carried over yet.
 The cause was read from the code. The refusal is now given from the first look.
+
+One drill then fenced a live producer whose coordinator moved between storing its new ID and answering. The stored entry names the
+previous ID, but looks the same after a new instance's start, and no longer holds the epoch that tells a zombie. Answering from it
+could give two producers one identity, so this stays a limit.
+
+## A transaction that began after the handover
+
+`ExactlyOnceIT` saw a needless Streams rebalance in 2 of 21 switchovers. Early redirects were the first suspect. The transaction log
+showed a transaction opening on the old writer within 2 ms of the handover. A leader retries a refused first write for 100 ms, and
+the refusal ended with the fence, which by then lasted less than that. It now holds on a standby too.

@@ -156,7 +156,9 @@ final class Admission {
     /** A leader goes on asking for a write that it took before the fence, also once this cluster has handed over. */
     private static boolean isSwitchingOver(LinkView view, Set<TopicPartition> partitions) {
         return view.links().stream()
-                .anyMatch(link -> (link.phase() == Phase.DRAINING || link.phase() == Phase.FENCED || link.phase().mirrors())
+                .anyMatch(link -> (link.phase() == Phase.DRAINING
+                                || link.phase() == Phase.FENCED
+                                || link.phase().mirrors())
                         && Coordinator.linksOf(view, partitions)
                                 .contains(link.spec().id()));
     }
