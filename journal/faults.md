@@ -43,3 +43,6 @@ The first run failed `no-growth` twice over. Neither was a leak.
 A run with 20 s of retention and a region away for 58 s cannot vouch for its records, so it must fail, but not as a
 loss. The first such run reported 63 breaches of P1 and P6 beside `read-before-expiry`: a lost region's watcher had read past the
 cut, so lost records stayed in its log, and its gap began too late. With both mended, the same recording fails that one rule.
+
+A run with 45 s of retention and an unclean election showed the reverse: watchers that started over after the truncation were
+overtaken at offsets which they had read long before. Their earlier readings now fill such a gap.

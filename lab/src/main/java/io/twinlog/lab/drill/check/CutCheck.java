@@ -124,7 +124,7 @@ record CutCheck(Evidence evidence) implements Check {
                 .filter(read -> !partition.log.holds(read) && !partition.cleaned(read.offset()))
                 .filter(read -> partition
                         .sendOf(read)
-                        .filter(partition.tears::discarded)
+                        .filter(sent -> sent.offset() == read.offset() && partition.tears.discarded(sent))
                         .isPresent())
                 .filter(read -> !saved.contains(new Place(read.offset(), read.id())))
                 .forEach(read -> partition.report(

@@ -77,6 +77,7 @@ final class PartitionHistory {
                 resets.add(fromCut(e));
             }
         }
+        resets.removeIf(this::bridge);
         Site writer = evidence.timeline().lastWriter();
         this.log = finalLog(writer, false);
         this.visible = transactional ? finalLog(writer, true) : log;
@@ -120,13 +121,36 @@ final class PartitionHistory {
      */
     private boolean mayBeUndone(Read read, boolean committed) {
         Optional<Sent> record = sendOf(read);
-        return (tears.discarded(read) && record.filter(tears::discarded).isPresent())
+        Ended end = evidence.ended().get(read.transaction());
+        return (committed && end != null && tears.torn(end))
+                || (tears.discarded(read) && record.filter(tears::discarded).isPresent())
                 || evidence.excuses()
                         .failoversSeenBy(read)
                         .anyMatch(flip -> committed
                                 || (Excuses.pastCut(flip, number, read.offset())
                                         && record.filter(old -> old.sentUs() < flip.endUs())
                                                 .isPresent()));
+    }
+
+    /**
+     * A watcher that starts over after a truncation may find the log start moving, over what it has read before. Those
+     * readings then stand for the ones that it skips. Returns whether they do.
+     */
+    private boolean bridge(OutOfRange reset) {
+        List<Read> all = readsOf(reset.reader());
+        List<Read> before =
+                all.stream().takeWhile(read -> read.atUs() < reset.atUs()).toList();
+        if (reset.logStart() <= reset.offset()
+                || before.stream().noneMatch(read -> read.offset() >= reset.logStart() && !mayBeUndone(read, false))) {
+            return false;
+        }
+        all.addAll(
+                before.size(),
+                new Log(before.stream()
+                                .filter(read -> reset.expired(read.offset()))
+                                .toList())
+                        .records());
+        return true;
     }
 
     /** A watcher of a lost region that had read past the cut has missed the new history from there on. */

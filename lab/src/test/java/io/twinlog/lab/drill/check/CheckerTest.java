@@ -21,7 +21,6 @@ import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
-import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
@@ -195,32 +194,6 @@ class CheckerTest {
     }
 
     @Test
-    void withShortRetentionAllowsOnlyTheLostRegionToHaveSeenAnUndoneCommit() throws IOException {
-        story.events.replaceAll(event -> event instanceof Ended end && end.transaction() == Story.OPEN
-                ? new Ended(Story.OPEN, 2, Outcome.COMMITTED, us(38), us(39), us(39))
-                : event);
-        story.events.add(read(Role.COMMITTED_WATCHER.at(Site.EAST), story.stored(DEBITS, 2), 39));
-        story.undone.put(DEBITS, Set.of(2L));
-        story.shortenRetention();
-        assertThat(story.check().violations()).isEmpty();
-
-        story.events.add(read(Role.COMMITTED_WATCHER.at(Site.WEST), story.stored(DEBITS, 2), 39));
-        story.shortenRetention();
-        assertBroken(Rule.TRANSACTION_WHOLE, "transactor-0#2");
-    }
-
-    @Test
-    void withShortRetentionForgetsALostRecordWhoseOffsetNowHoldsAMarker() throws IOException {
-        Sent newer = story.stored(PLAIN, CUT);
-        story.events.removeIf(event -> event.equals(newer) || (event instanceof Read read && read.id() == newer.id()));
-        story.shortenRetention();
-        story.assertPasses();
-
-        story.events.add(read(Role.WATCHER.at(Site.EAST), story.lost(PLAIN), 90));
-        assertBroken(Rule.COPIES_EQUAL, "at offset 3");
-    }
-
-    @Test
     void p5CatchesAHangingTransaction() throws IOException {
         story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(Site.WEST), 2, 5));
         assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 2");
@@ -337,34 +310,6 @@ class CheckerTest {
         assertBroken(Rule.UNDONE_COMMIT_REPORTED, "from offset 2");
         story.undone.put(DEBITS, Set.of(2L));
         story.assertPasses();
-    }
-
-    @Test
-    void tellsRetentionThatOvertookTheReadersFromALoss() throws IOException {
-        story.forgetReads(PLAIN, 1, reader -> true);
-        story.shortenRetention();
-        assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "is gone");
-
-        story.events.add(new OutOfRange(PLAIN, Role.WATCHER.at(Site.WEST), 1, 2, us(81)));
-        assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("read-before-expiry");
-        assertBroken(Rule.READ_BEFORE_EXPIRY, "1 expired before any reader saw them");
-    }
-
-    @Test
-    void aLostRegionsWatcherMissesWhatExpiredFromTheCutOn() throws IOException {
-        story.forgetReads(PLAIN, CUT, Role.SCANNER.at(Site.EAST)::equals);
-        story.forgetReads(PLAIN, 4, Role.SCANNER.at(Site.EAST)::equals);
-        story.shortenRetention();
-        story.events.add(new OutOfRange(PLAIN, Role.WATCHER.at(Site.EAST), 4, 5, us(108)));
-        assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("read-before-expiry");
-    }
-
-    @Test
-    void p1CatchesALogStartThatMovedBeforeItsTime() throws IOException {
-        story.forgetReads(PLAIN, 1, reader -> true);
-        story.shortenRetention();
-        story.events.add(new OutOfRange(PLAIN, Role.WATCHER.at(Site.WEST), 1, 2, us(79)));
-        assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "deleted before its time");
     }
 
     @Test

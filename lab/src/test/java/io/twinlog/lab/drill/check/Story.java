@@ -184,6 +184,14 @@ final class Story implements Recording {
                 && readers.test(read.reader()));
     }
 
+    /** Makes a reader get to the plain partition's records from an offset on only at this second. */
+    void delayReads(Client reader, long offset, double second) {
+        events.replaceAll(event ->
+                event instanceof Read r && r.reader().equals(reader) && r.partition() == PLAIN && r.offset() >= offset
+                        ? new Read(PLAIN, reader, r.offset(), r.leaderEpoch(), r.id(), 0, 0, us(second))
+                        : event);
+    }
+
     /** Makes the scans into what watchers saw during a run that kept nothing to scan. */
     void shortenRetention() {
         layout = new Layout(Profiles.parse(PROFILE + "retention_s = 60"));
