@@ -46,3 +46,9 @@ cut, so lost records stayed in its log, and its gap began too late. With both me
 
 A run with 45 s of retention and an unclean election showed the reverse: watchers that started over after the truncation were
 overtaken at offsets which they had read long before. Their earlier readings now fill such a gap.
+
+## The load's own cost
+
+In `chaos-short` 134 MB of the load's 4 GB heap was live, and its largest users of CPU were the JVM's compiler and Kafka's own
+clients, not the drill's code. A young generation of 256 MB did not help (3.7 GB resident, against 1.8 GB in a run with other
+faults). With `-Xmx1g` a secured `chaos-small` passed in 1.6 GB. Nothing was changed: one cap does not suit every profile.

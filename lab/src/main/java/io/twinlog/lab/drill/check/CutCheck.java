@@ -134,9 +134,15 @@ record CutCheck(Evidence evidence) implements Check {
     }
 
     /** What the new writer dropped of the old one's last history. A failover also lists a discarded one that it was still dropping. */
-    private static Suffix dropped(PartitionHistory partition, Flip flip, long cut) {
+    private Suffix dropped(PartitionHistory partition, Flip flip, long cut) {
         Suffix dropped = flip.dropped().get(partition.number);
-        return dropped == null || partition.tears.reused(dropped.start()) ? new Suffix(cut, cut) : dropped;
+        long tornFrom = partition
+                .tears
+                .lowest(evidence.excuses().reignStartUs(flip), flip.startUs())
+                .orElse(Long.MAX_VALUE);
+        return dropped == null || (dropped.start() >= tornFrom && partition.tears.reused(dropped.start()))
+                ? new Suffix(cut, cut)
+                : dropped;
     }
 
     private record Place(long offset, long id) {}

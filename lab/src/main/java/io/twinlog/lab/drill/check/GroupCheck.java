@@ -123,7 +123,7 @@ final class GroupCheck implements Check {
                 .max(Comparator.comparingLong(Committed::sentUs))
                 .filter(commit -> commit.offset() > read.offset()
                         && !startedOver(partition, commit, read)
-                        && !overtaken(partition, commit, read))
+                        && !(excuses.troubled(read.atUs()) && overtaken(partition, commit, read)))
                 .ifPresent(commit -> partition.report(
                         Rule.NO_REREAD_BELOW_COMMIT,
                         describe(read) + " again, although its commit of " + commit.offset() + " was acknowledged "

@@ -84,6 +84,9 @@ final class PartitionHistory {
         this.hangsFrom = Optional.ofNullable(stops.get(finalReader(writer, true)))
                 .flatMap(stop -> log.at(stop.position()))
                 .filter(first -> torn(first.transaction()))
+                // A cut aborts all that is open.
+                .filter(first -> evidence.timeline().flips().stream()
+                        .allMatch(flip -> Excuses.pastCut(flip, number, first.offset())))
                 .map(Read::offset)
                 .orElse(Long.MAX_VALUE);
         log.records().subList(log.indexFrom(hangsFrom), log.records().size()).stream()

@@ -138,6 +138,10 @@ class CheckerTest {
         story.events.add(new Unanswered(PLAIN, GROUP, 1, us(20)));
         story.events.add(read(GROUP, story.stored(PLAIN, 1), 50));
         story.assertPasses();
+        story.step = Step.SWITCHOVER;
+        assertBroken(Rule.NO_REREAD_BELOW_COMMIT, "commit of 2");
+
+        story.step = Step.FAILOVER;
         story.events.add(read(GROUP, story.stored(PLAIN, 0), 51));
         assertBroken(Rule.NO_REREAD_BELOW_COMMIT, "commit of 2");
     }

@@ -206,4 +206,12 @@ class TearsTest {
         story.faults.add(new Fault("at once", us(75), us(90), us(85), Map.of()));
         story.assertPasses();
     }
+
+    @Test
+    void aCutMustEndEvenATransactionThatLostItsMarker() throws IOException {
+        story.faults.add(new Fault(
+                "unclean", us(30), us(39), us(38.5), Map.of(DEBITS, new Tear(2, 3, Set.of(Story.OPEN)))));
+        story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(Site.WEST), 2, 5));
+        story.assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 2");
+    }
 }
