@@ -54,6 +54,20 @@ request of nearly every transaction, queues them by broker, and sends the next o
 each, a pair of brokers is full at about 70 a second, and each pair's queue then has its own length. Holds had been
 hiding that, by releasing markers in batches. One hook now joins the requests that wait for a broker.
 
+## Old and new alternately
+
+`wide` with a 60 ms round trip, 35 s of warm-up and one switchover, on a 32-core machine that it kept short of CPU. The commits are
+"Let the standby find recovery points without a hold" and the one before it.
+
+| Build | Point age p99, ms | Commit p99, ms | Lag p99, ms |
+|---|---|---|---|
+| Rounds | 8,798; 9,560; 4,981 | 5,390; 4,164; 1,900 | 880; 769; 402 |
+| Finder | 2,000; 859; 1,542 | 2,193; 1,484; 1,912 | 561; 403; 548 |
+
+That still misses the target. A logged pass mostly took under 200 ms, so the rest is the lag and markers that are slow on the
+writer. The rounds after the switchover held commits for 0.8 s. Rounds with joined marker requests but no finder were not
+measured, so how the gain divides between the two is not known.
+
 ## What the simulation found
 
 - **The 18 seeds of 10,000 that caught up late** had been put down to rests after long holds. The one seed that was traced now had

@@ -30,6 +30,7 @@ public final class CompletedCommits {
     private final Map<String, Completed> prepared = new HashMap<>();
     private final List<Completed> completed = new ArrayList<>();
     private long records;
+    private long nextOffset;
     private boolean unmatched;
 
     private CompletedCommits(long since) {
@@ -63,6 +64,11 @@ public final class CompletedCommits {
 
     /** Any record. */
     public void found(long offset) {
+        if (offset != nextOffset) {
+            // The gap may hide the record that prepared a later commit.
+            prepared.clear();
+        }
+        nextOffset = offset + 1;
         records += offset >= since ? 1 : 0;
     }
 

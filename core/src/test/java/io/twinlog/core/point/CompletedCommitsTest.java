@@ -28,6 +28,11 @@ class CompletedCommitsTest {
         assertThat(between("--oPC", 2)).hasSize(1);
     }
 
+    @Test
+    void doesNotTakeACompletionForARepeatAcrossAGap() {
+        assertThat(between("PC-oC", 3)).isNull();
+    }
+
     /** @param records P prepares the commit, C completes it, o is any other record, and a dash is a gap */
     private static @Nullable List<Completed> between(String records, int since) {
         return CompletedCommits.between(
