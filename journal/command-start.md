@@ -16,4 +16,4 @@ Medians of seven runs, on 32 shared cores at a load average of 35 to 40:
 | Build only the named command, and load Kafka and Jackson on two threads meanwhile | `switchover --dry-run` | 1.49 s and 1.45 s | 0.82 s and 0.79 s |
 
 The archive belongs to one JVM build and one path, so the launcher would have to keep a cache on each machine. It also
-skips picocli, whose class files are too old for it. The second option was chosen; the two were not tried together.
+skips picocli, whose class files are too old for it. The second option was chosen. The two together were [measured later](switchover-time.md#options).
