@@ -55,6 +55,39 @@ The same runs found two faults.
 
 The cuts are still one commit, at about 75 bytes a topic, which bounds a link at about 70,000 topics.
 
+On a later build, with 2 x 8 brokers for both sizes and a load average of 40 to 55:
+
+| Sum of the phases, ms | 12,000 partitions in 100 topics | 50,000 topics |
+|---|---|---|
+| Four switchovers | 1,547, 1,332, 1,049, 1,052 | 3,034, 3,393, 2,564, 2,837 |
+| A failover, 5 s after the kill | 664 | 1,213 |
+| Its rejoin, before the arming | 1,814 | 5,358 |
+
+So an idle switchover takes 2.4 times as long, where the aim was twice at most.
+
+## Against the baseline, and a head start for clients
+
+The old writer's epoch jump has each of its brokers apply a change to every replica just while it redirects clients. Holding it back by up
+to 1 s leaves the new writer's first records unmirrored for that long, so both were measured.
+
+One 8-core machine ran the three builds in turn, three times: `wide` with 2 x 3 brokers, 2,000 partitions, 300 producers, 60 groups, 20
+transactions, 2 MB/s and a 60 ms line. It was saturated, and the command alone took up to 3 s to start. Each build ran its own drill, and the
+newer two hold all other work of the same day. Seconds; each run has two switchovers.
+
+| | Baseline | Jump at once | Head start |
+|---|---|---|---|
+| Write gap, first switchover | 4.2, 4.9, 5.5 | 5.5, 3.4, 2.5 | 2.6, 2.9, 2.5 |
+| Write gap, second | 2.4, 2.6, 2.0 | 1.7, 2.9, 3.3 | 1.7, 2.2, 1.5 |
+| Last write, first | 8.4, 9.5, 9.7 | 8.4, 6.3, 5.2 | 7.1, 6.1, 5.7 |
+| Last write, second | 6.4, 7.6, 6.0 | 4.5, 6.9, 6.6 | 5.0, 6.2, 4.8 |
+| Flip time, first | 8.4, 9.5, 9.7 | 12.9, 13.1, 13.1 | 13.5, 13.5, 12.1 |
+| Flip time, second | 6.4, 7.6, 6.0 | 7.6, 9.0, 8.3 | 5.9, 7.0, 6.6 |
+| Failover | 6.3, 5.3, 5.9 | 5.5, 6.0, 6.1 | 5.2, 5.6, 5.3 |
+| Rejoin | Failed, 16.0, 36.8 | 16.7, 20.6, 14.5 | 13.8, 17.0, 14.6 |
+
+The head start was kept: its gap was no longer in five of six switchovers, though the ranges overlap. It is the constant
+`LONGEST_HEAD_START_MS`, and the middle column set it to 0. The worse flip times are the last readers', which the next section takes up.
+
 ## A slow reader that was the drill's
 
 Late in the work, `wide` showed switchovers of 20.9, 13.3 and 8.5 s whose last write came within 4.2 s. The last reader was always a light
