@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.producers.LateRetries.Retry;
+import io.twinlog.agent.sync.FalseRetries;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -131,7 +132,10 @@ public final class SequenceGaps implements Component {
         if (search.isDone() && !search.isCompletedExceptionally()) {
             meanings.put(
                     new Lane(client.connectionId, retry.partition()),
-                    search.join().map(SequenceGaps::stored).orElse(OUT_OF_ORDER));
+                    search.join()
+                            .filter(FalseRetries::repeats)
+                            .map(SequenceGaps::stored)
+                            .orElse(OUT_OF_ORDER));
         }
         throw new NotLeaderOrFollowerException("This batch may have been stored before the flip.");
     }

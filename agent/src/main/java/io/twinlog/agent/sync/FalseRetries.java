@@ -3,6 +3,7 @@ package io.twinlog.agent.sync;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
@@ -20,10 +21,14 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * retry by its sequence numbers alone, so for such an ID the records are compared too.
  */
 public final class FalseRetries {
+    /** Kafka checks a batch's sequence numbers on the same thread, but by then only those are at hand. */
+    private static final ThreadLocal<WeakReference<MemoryRecords>> APPENDING = new ThreadLocal<>();
+
     private FalseRetries() {}
 
     /** Runs under the log's lock. A client answers the refusal by starting a new epoch, in which its batch is stored. */
     public static void refuse(UnifiedLog log, MemoryRecords records) throws IOException {
+        APPENDING.set(new WeakReference<>(records));
         // A client sends one batch for each partition.
         RecordBatch batch = records.firstBatch();
         Broker broker = Broker.running();
@@ -48,8 +53,13 @@ public final class FalseRetries {
         }
     }
 
+    /** Whether the client's batch that this thread is appending repeats a stored one. */
+    public static boolean repeats(RecordBatch kept) {
+        RecordBatch sent = Objects.requireNonNull(APPENDING.get().get()).firstBatch();
+        return sent.lastSequence() == kept.lastSequence() && hasSameRecords(kept, sent);
+    }
+
     static boolean isSame(UnifiedLog log, BatchMetadata stored, RecordBatch sent) throws IOException {
-        boolean ownTime = sent.timestampType() == TimestampType.CREATE_TIME;
         var read = log.read(Math.max(stored.lastOffset(), log.logStartOffset()), 1, FetchIsolation.LOG_END, true)
                 .records
                 .batches()
@@ -57,8 +67,16 @@ public final class FalseRetries {
         RecordBatch kept = read.hasNext() ? read.next() : null;
         if (kept == null || kept.lastOffset() != stored.lastOffset()) {
             // Kafka remembers a producer for longer than its records.
-            return !ownTime || sent.maxTimestamp() == stored.timestamp();
+            return !hasOwnTime(sent) || sent.maxTimestamp() == stored.timestamp();
         }
+        return hasSameRecords(kept, sent);
+    }
+
+    private static boolean hasOwnTime(RecordBatch sent) {
+        return sent.timestampType() == TimestampType.CREATE_TIME;
+    }
+
+    private static boolean hasSameRecords(RecordBatch kept, RecordBatch sent) {
         Iterator<Record> sentRecords = sent.iterator();
         for (Record record : kept) {
             Record again = sentRecords.next();
@@ -66,7 +84,7 @@ public final class FalseRetries {
             while (again.sequence() != record.sequence()) {
                 again = sentRecords.next();
             }
-            if ((ownTime && record.timestamp() != again.timestamp())
+            if ((hasOwnTime(sent) && record.timestamp() != again.timestamp())
                     || !Objects.equals(record.key(), again.key())
                     || !Objects.equals(record.value(), again.value())
                     || !Arrays.equals(record.headers(), again.headers())) {

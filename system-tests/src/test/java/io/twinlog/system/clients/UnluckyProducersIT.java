@@ -157,6 +157,11 @@ class UnluckyProducersIT {
 
         assertThat(retry.errorCode()).isZero();
         assertThat(retry.baseOffset()).isEqualTo(1);
+        assertThat(westAsJava
+                        .produceUntilAnswered(SEQUENCES, LATE, 0, "another producer's")
+                        .errorCode())
+                .as("a new record with the same ID and sequence")
+                .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
     }
 
     @Test

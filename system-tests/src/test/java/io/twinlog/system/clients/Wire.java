@@ -68,12 +68,16 @@ final class Wire implements AutoCloseable {
 
     /** One attempt at partition 0, with a record that holds its sequence number. */
     PartitionProduceResponse produce(String topic, long producerId, int sequence, int acks) {
+        return produce(topic, producerId, sequence, Integer.toString(sequence), acks);
+    }
+
+    private PartitionProduceResponse produce(String topic, long producerId, int sequence, String value, int acks) {
         MemoryRecords records = MemoryRecords.withIdempotentRecords(
                 Compression.NONE,
                 producerId,
                 (short) 0,
                 sequence,
-                new SimpleRecord(Integer.toString(sequence).getBytes(StandardCharsets.UTF_8)));
+                new SimpleRecord(value.getBytes(StandardCharsets.UTF_8)));
         return produce(topic, records, new ProduceRequestData().setAcks((short) acks));
     }
 
@@ -106,12 +110,16 @@ final class Wire implements AutoCloseable {
 
     /** Retries as a producer does, on a new connection each time. */
     PartitionProduceResponse produceUntilAnswered(String topic, long producerId, int sequence) {
+        return produceUntilAnswered(topic, producerId, sequence, Integer.toString(sequence));
+    }
+
+    PartitionProduceResponse produceUntilAnswered(String topic, long producerId, int sequence, String value) {
         AtomicReference<PartitionProduceResponse> answer = new AtomicReference<>();
         Await.until(
                 TIMEOUT,
                 () -> {
                     disconnect();
-                    answer.set(produce(topic, producerId, sequence, -1));
+                    answer.set(produce(topic, producerId, sequence, value, -1));
                     return !isRetriable(answer.get().errorCode());
                 },
                 () -> "still " + answer);
