@@ -74,7 +74,8 @@ It broke two things, both found by drills within the hour:
   the new epoch could take an offset beyond the cut from it, and librdkafka checks an offset only at the next change of epoch. The
   alarm was first taken for a false one. A cluster that is being failed over to now names the last epoch of the old band.
 - **Old-protocol Java producers slept for 30 s**, 4 of 502. Their waiting write failed at the open while requests were queued for the
-  coordinator. It is the sleep described in [transactional-ids.md](transactional-ids.md), with the same cure.
+  coordinator. It is the sleep described in [transactional-ids.md](transactional-ids.md). Waking them left such a wait in 4 of 12
+  failovers, so their writes are now refused instead of kept: a retry goes out only once that queue is empty. Then none of 12 had one.
 
 ## Never forgetting the standby
 

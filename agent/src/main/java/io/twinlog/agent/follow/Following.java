@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.agent.follow.WaitingRoom.Wait;
+import io.twinlog.agent.producers.AbortableErrors;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.ClosedListeners;
@@ -131,7 +132,8 @@ public final class Following implements Component {
         boolean mayWait = kind != Kind.ANYWHERE && kind != Kind.COORDINATOR;
         return switch (route) {
             case WAITING -> mayWait;
-            case OPENING -> mayWait && api != ApiKeys.METADATA;
+            // Such a write must fail only after the requests that its client queues meanwhile, as a retry of it does.
+            case OPENING -> mayWait && api != ApiKeys.METADATA && !AbortableErrors.maySleep(request);
             case PEER_OPENING -> api == ApiKeys.FIND_COORDINATOR;
             case HERE, PAUSED, PEER, AWAY -> false;
         };

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A partition's leader cannot tell a producer from before a flip from a zombie, and refuses both with errors that end
  * them. On a promoted cluster it asks them to abort instead; the coordinator, which can tell, then fences the zombie.
  */
-final class AbortableErrors {
+public final class AbortableErrors {
     private static final Set<Errors> FATAL = Set.of(
             Errors.INVALID_PRODUCER_EPOCH,
             Errors.PRODUCER_FENCED,
@@ -62,6 +62,14 @@ final class AbortableErrors {
                 .execute(() -> broker.requests().apis().requestChannel().closeConnection(request, Map.of()));
     }
 
+    /** Whether the request is a write of such a client. */
+    public static boolean maySleep(Request request) {
+        return request.body() instanceof ProduceRequest produce
+                && produce.transactionalId() != null
+                && produce.version() <= LAST_OLD_PRODUCE
+                && SequenceGaps.isJava(request.context());
+    }
+
     private AbstractResponse produced(Request request, AbstractResponse response) {
         if (request.body(ProduceRequest.class).transactionalId() == null) {
             return response;
@@ -77,9 +85,7 @@ final class AbortableErrors {
                 }
             }
         }
-        if (softened
-                && SequenceGaps.isJava(request.context())
-                && request.header().apiVersion() <= LAST_OLD_PRODUCE) {
+        if (softened && maySleep(request)) {
             wake(broker, request);
         }
         return response;
