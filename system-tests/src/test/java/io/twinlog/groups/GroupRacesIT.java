@@ -58,6 +58,7 @@ class GroupRacesIT {
     private Sandbox sandbox;
     private Clients east;
     private Clients west;
+    private KafkaProducer<String, String> interrupted;
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
@@ -193,6 +194,11 @@ class GroupRacesIT {
             east.commitExpired("expiring", ORDERS, 5);
             west.awaitOffset("expiring", ORDERS, 5);
             OffsetAndMetadata position = writeWhatAFailoverWillCut(absent);
+            interrupted = Clients.following(sandbox)
+                    .producer("transactional.id", "interrupted", "request.timeout.ms", "1000");
+            interrupted.initTransactions();
+            interrupted.beginTransaction();
+            interrupted.send(new ProducerRecord<>(OFFLINE.topic(), "v")).get();
             sandbox.kill(EAST);
 
             try (KafkaConsumer<String, String> consumer = west.consumer()) {
@@ -237,6 +243,28 @@ class GroupRacesIT {
 
     @Test
     @Order(8)
+    void aProducerThatRepeatsItsAbortWhileItIsGivenANewIdGoesOn() throws Exception {
+        Node coordinator = leader(west, WEST, new TopicPartition("__transaction_state", 0));
+        try (KafkaProducer<String, String> producer = interrupted) {
+            CompletableFuture<Void> abort;
+            try (Breakpoint written = new Breakpoint(
+                    sandbox, coordinator, "io.twinlog.agent.producers.ReturningProducers", "answerRenewal")) {
+                abort = CompletableFuture.runAsync(producer::abortTransaction);
+                written.await();
+                // Long enough for its request to time out, and be sent again.
+                Thread.sleep(3000);
+            }
+            abort.get();
+
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(IDLE.topic(), "after"));
+            producer.commitTransaction();
+        }
+        assertThat(west.readAll(IDLE.topic())).extracting(ConsumerRecord::value).endsWith("after");
+    }
+
+    @Test
+    @Order(9)
     void aRejoinDoesNotCorruptAnAnswerThatIsOnItsWay() throws Exception {
         sandbox.start(WEST);
         sandbox.start(EAST);

@@ -11,6 +11,8 @@ import io.twinlog.core.producers.Renewal;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
@@ -52,6 +54,9 @@ final class ReturningProducers {
     private final Recent<String, Renewal> renewed = new Recent<>(MAX_REMEMBERED);
 
     private final Recent<Identity, Boolean> aborted = new Recent<>(MAX_REMEMBERED);
+
+    /** How many renewals each producer has under way. Kafka shows the new ID before it reports it. */
+    private final Map<Identity, Integer> renewing = new ConcurrentHashMap<>();
 
     private record Identity(String name, long producerId, short epoch) {
         static Identity of(TransactionRequest asked) {
@@ -228,6 +233,7 @@ final class ReturningProducers {
     private boolean renew(Request request, TransactionRequest asked, @Nullable Entry entry, int timeoutMs) {
         long expectedId = entry == null ? asked.producerId() : entry.id().producerId();
         boolean inUse = entry != null && entry.id().mark() == null;
+        renewing.merge(Identity.of(asked), 1, Integer::sum);
         Shard.coordinator(broker)
                 .handleInitProducerId(
                         asked.id(),
@@ -236,18 +242,7 @@ final class ReturningProducers {
                         false,
                         Option.apply(inUse ? null : new ProducerIdAndEpoch(expectedId, TransactionalId.CLOSED_EPOCH)),
                         result -> {
-                            if (result.error() == Errors.NONE) {
-                                renewed.put(
-                                        asked.id(),
-                                        new Renewal(
-                                                asked.producerId(),
-                                                asked.producerEpoch(),
-                                                result.producerId(),
-                                                result.producerEpoch()));
-                                give(request, result.producerId(), result.producerEpoch());
-                            } else {
-                                fail(request, result.error());
-                            }
+                            answerRenewal(request, asked, result.error(), result.producerId(), result.producerEpoch());
                             return BoxedUnit.UNIT;
                         },
                         RequestLocal.noCaching());
@@ -256,8 +251,23 @@ final class ReturningProducers {
         return true;
     }
 
+    private void answerRenewal(Request request, TransactionRequest asked, Errors error, long newId, short newEpoch) {
+        if (error == Errors.NONE) {
+            renewed.put(asked.id(), new Renewal(asked.producerId(), asked.producerEpoch(), newId, newEpoch));
+        }
+        renewing.computeIfPresent(Identity.of(asked), (same, count) -> count > 1 ? count - 1 : null);
+        if (error == Errors.NONE) {
+            give(request, newId, newEpoch);
+        } else {
+            fail(request, error);
+        }
+    }
+
     /** For a client that does not hold the producer ID of an entry in use. Kafka judges all but two of them. */
     private boolean receiveAfterRenewal(Request request, TransactionRequest asked, Entry entry) {
+        if (renewing.containsKey(Identity.of(asked)) && isAuthorized(request, asked)) {
+            return fail(request, Errors.CONCURRENT_TRANSACTIONS);
+        }
         Renewal last = renewed.get(asked.id());
         if (last == null || !isAuthorized(request, asked)) {
             return false;
