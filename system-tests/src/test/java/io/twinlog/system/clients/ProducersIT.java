@@ -252,10 +252,7 @@ class ProducersIT {
         sandbox.start(WEST + "/203");
         west.disconnect();
         String restarted = sandbox.west().clients().split(",")[2];
-        Await.until(
-                LIMIT,
-                () -> Wire.metadata(restarted, PROBES).brokersById().containsKey(101),
-                () -> "the restarted broker does not list the standby");
+        Await.until(LIMIT, () -> listsEast(restarted), () -> "the restarted broker does not list the standby");
 
         sandbox.isolate(WEST);
         CompletableFuture<?> failover = CompletableFuture.runAsync(() -> sandbox.twinlog(EAST, "failover"));
@@ -439,5 +436,14 @@ class ProducersIT {
 
     private static void commit(KafkaProducer<String, String> producer, String value) {
         Transactors.commit(producer, TRANSFERS, value);
+    }
+
+    /** A broker opens its listeners one after another, so this one may still be closed when another already serves. */
+    private boolean listsEast(String address) {
+        try {
+            return Wire.metadata(address, PROBES).brokersById().containsKey(101);
+        } catch (NoAnswer e) {
+            return false;
+        }
     }
 }
