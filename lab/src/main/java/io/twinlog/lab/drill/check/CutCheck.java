@@ -93,7 +93,8 @@ record CutCheck(Evidence evidence) implements Check {
                     || partition.tears.discarded(sent)
                     || partition.cutOff(sent).filter(flip::equals).isEmpty()
                     // The new writer may have taken this one, and cleaned it away since.
-                    || (partition.cleaned(sent.offset()) && sent.doneUs() > flip.startUs())) {
+                    || (partition.cleaned(sent.offset())
+                            && (sent.doneUs() > flip.startUs() || crossed(partition, flip, sent, cut)))) {
                 continue;
             }
             Place place = new Place(sent.offset(), sent.id());
@@ -143,6 +144,12 @@ record CutCheck(Evidence evidence) implements Check {
         return dropped == null || (dropped.start() >= tornFrom && partition.tears.reused(dropped.start()))
                 ? new Suffix(cut, cut)
                 : dropped;
+    }
+
+    private static boolean crossed(PartitionHistory partition, Flip flip, Sent sent, long cut) {
+        return sent.offset() < cut
+                && partition.readsOf(Role.WATCHER.at(flip.to())).stream()
+                        .anyMatch(read -> read.id() == sent.id() && read.offset() == sent.offset());
     }
 
     private record Place(long offset, long id) {}

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Everything recorded about one partition, and what the last writer's log ended up holding. */
 final class PartitionHistory {
@@ -198,7 +199,11 @@ final class PartitionHistory {
                     tears.unheard(
                                     sinceUs,
                                     flip,
-                                    electedUs -> log.records().subList(0, log.indexFrom(cut)).stream()
+                                    // The cleaner may since have removed what the new writer served.
+                                    electedUs -> Stream.concat(
+                                                    log.records().stream(),
+                                                    readsOf(Role.WATCHER.at(flip.to())).stream())
+                                            .filter(read -> read.offset() < cut)
                                             .flatMap(read -> sendOf(read).stream())
                                             .noneMatch(kept -> kept.sentUs() > electedUs))
                             .orElse(cut));

@@ -98,4 +98,13 @@ class CompactionCheckTest {
         story.faults.add(new Fault("unclean", us(37), us(39), us(38.5), Map.of(COMPACTED, new Tear(2, 3, Set.of()))));
         assertThat(broken()).isEmpty();
     }
+
+    @Test
+    void aRecordThatTheNewWriterServedWasNotLostThoughItIsCompactedAway() throws IOException {
+        story.faults.add(new Fault("unclean", us(37), us(39), us(38.5), Map.of(COMPACTED, new Tear(2, 3, Set.of()))));
+        Sent tombstone = write(2, 39, true, 0);
+        assertThat(broken()).containsExactly("suffix-reported");
+        story.events.add(Story.read(Role.WATCHER.at(Site.WEST), tombstone, 46));
+        assertThat(broken()).isEmpty();
+    }
 }
