@@ -28,3 +28,8 @@ call, a field or a constant goes. It cannot see a change of meaning, or of a han
 `system-tests/by-hand/pair upgrade` runs on a secured 2 x 3 pair under the drill's load and checker. It flips five times
 with half of one cluster upgraded, three more with one cluster on each release, and once at the end. Two of the nine
 commands are failovers, to the half-upgraded cluster and to the one on 0.1.0, and two are rejoins.
+
+Its first two complete runs kept every promise. Another stopped at the rejoin of the cluster on 0.1.0, with the log lines of that
+release's stalled coordinator; so the manual says to upgrade an old writer before its rejoin. One more failed the progress
+rule alone: its load had been shortened to 380 s, and ended before the last switchover. An 0.1.0 broker that was started
+after an upgrade was refused with `UNSUPPORTED_VERSION`.
