@@ -94,3 +94,7 @@ Late in the work, `wide` showed switchovers of 20.9, 13.3 and 8.5 s whose last w
 group. They had begun to ask for stable offsets, as stock consumers do. Kafka answers that only when the coordinator's earlier writes
 are replicated, and up to 250 light groups asked in turn on shared connections, where real groups have one each. With one request for all
 groups of a coordinator, the next run took 7.1, 5.1 and 4.1 s, at a load average of about 90.
+
+Three more runs on the 8-core machine, not in turn with the baseline, then gave 9.2, 6.0 and 7.9 s for the first switchover and 4.9, 5.9 and
+5.2 s for the second. Each run's worst write gap was 3.1, 2.3 and 2.3 s. In a first switchover the last light group still comes 1.8 to 3.3 s
+after the last write, and we do not know why.
