@@ -38,6 +38,11 @@ The first run failed `no-growth` twice over. Neither was a leak.
 | About 580 descriptors a broker | Each truncation rolls a segment, which has a log file and often an index of aborts. They go with retention, and are now counted apart. So are the metadata snapshots that the drill asks for |
 | 8,383 KB of heap on one controller, in one step | The size of one more of the five 8 MiB buffers that Kafka's Raft client may pool. Growth must now show in two successive parts of the run |
 
+A second run failed on the indexes of aborts, which were not yet counted with their segments. The third and fourth passed. In them
+the most that a node grew was 5.6 and 8.8 MB of heap, 11 and 12 threads, 48 and 25 descriptors, and 3 and 8 KB of metadata. A
+controller gains about one socket in two flips, which is within the rule. We think that these are the brokers' pooled connections, at
+most 32 each, but did not show it.
+
 ## Retention that overtakes a reader
 
 A run with 20 s of retention and a region away for 58 s cannot vouch for its records, so it must fail, but not as a
