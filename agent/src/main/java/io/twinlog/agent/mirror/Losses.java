@@ -57,9 +57,10 @@ final class Losses {
         List<Suffix> sorted = ranges.stream()
                 .sorted(Comparator.comparing(Suffix::topic).thenComparingInt(Suffix::partition))
                 .toList();
-        // The same for a repeated attempt.
+        // The same for a repeated attempt, unless it found other transactions: it may have met a log that was already
+        // cut.
         UUID id = UUID.nameUUIDFromBytes(
-                (link.spec().id() + "/" + link.generation() + sorted).getBytes(StandardCharsets.UTF_8));
+                (link.spec().id() + "/" + link.generation() + sorted + undone).getBytes(StandardCharsets.UTF_8));
         String summary = kind.summary + ", in " + sorted.size() + (sorted.size() == 1 ? " partition." : " partitions.");
         return broker.service(History.class)
                 .record(new Event(
