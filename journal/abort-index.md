@@ -20,3 +20,16 @@ wrong value, but is rarely read; a standby's leader appends this way all the tim
 | Cap the stored offset at the marker's offset plus one | One hook, on every replica. A lower value only makes the search longer. Chosen. |
 
 The first guess was the standby's hold on readers. Comparing the index files ruled it out. `AbortIndexIT` stages the case.
+
+## A truncation that cuts off an abort
+
+In one of seven `torn` drills with two failovers, a read-committed reader of the old writer's direct listener got seven
+aborted records at the time of the rejoin. Their abort markers lay in the suffix. The run's folder was gone, so the cause comes
+from reading Kafka's `truncateTo`, which has two gaps:
+
+- It cuts the index of aborts first, and finds the open transactions afterwards. A read in between sees neither.
+- It looks for the first unstable offset again only if it also lowers the high watermark. A broker that was killed starts with an
+  older high watermark, so the stable offset stays too high until the next append. `CutAbortsTest` shows this one on a stock log.
+
+The first guess was the first gap alone. But a leader truncates under the lock that its fetches take, so the second fits the
+drill better. `CutAborts` closes both: it looks again after every truncation, and drops a read-committed read that overlapped one.

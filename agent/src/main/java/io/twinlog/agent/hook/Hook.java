@@ -189,7 +189,7 @@ enum Hook {
             "completeTxn",
             1,
             "point.PointAdvice$Completed"),
-    /** Forgets the markers that a truncation removes. */
+    /** Forgets the markers that a truncation removes, and hides the transactions that they had aborted. */
     COMMITS_TRUNCATED(
             "org.apache.kafka.storage.internals.log.UnifiedLog", "truncateTo", 1, "point.PointAdvice$Truncated"),
     /** The same, when the whole log goes. */
@@ -210,7 +210,7 @@ enum Hook {
             "fetchLastStableOffsetMetadata",
             0,
             "point.PointAdvice$StableBound"),
-    /** Holds the standby's other readers. */
+    /** Holds the standby's other readers, and drops a read-committed read that overlapped a truncation. */
     READ_BOUND("org.apache.kafka.storage.internals.log.UnifiedLog", "read", 4, "point.PointAdvice$Read"),
     /** Keeps a held reader's fetch waiting instead of spinning. */
     WAIT_BOUND(

@@ -88,9 +88,14 @@ final class PointAdvice {
     }
 
     static final class Truncated {
-        @Advice.OnMethodExit
-        static void exit(@Advice.This UnifiedLog log) {
-            PointHooks.truncated(log);
+        @Advice.OnMethodEnter
+        static void enter(@Advice.This UnifiedLog log) {
+            PointHooks.truncating(log);
+        }
+
+        @Advice.OnMethodExit(onThrowable = Throwable.class)
+        static void exit(@Advice.This UnifiedLog log, @Advice.Thrown Throwable failure) {
+            PointHooks.truncated(log, failure == null);
         }
     }
 
@@ -110,13 +115,19 @@ final class PointAdvice {
     }
 
     static final class Read {
+        @Advice.OnMethodEnter
+        static long enter() {
+            return PointHooks.reading();
+        }
+
         @Advice.OnMethodExit
         static void exit(
                 @Advice.This UnifiedLog log,
                 @Advice.Argument(2) FetchIsolation isolation,
+                @Advice.Enter long began,
                 @Advice.Return(readOnly = false) FetchDataInfo read)
                 throws IOException {
-            read = PointHooks.read(log, isolation, read);
+            read = PointHooks.read(log, isolation, began, read);
         }
     }
 

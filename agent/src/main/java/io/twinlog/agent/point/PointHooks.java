@@ -30,14 +30,15 @@ import scala.runtime.BoxedUnit;
 
 /** What the recovery point's advice calls. Controllers use some of the same classes, and there it does nothing. */
 public final class PointHooks {
-    private record Parts(Markers markers, Admission admission, ReaderHold readers, MarkerRequests requests) {}
+    private record Parts(
+            Markers markers, Admission admission, ReaderHold readers, MarkerRequests requests, CutAborts aborts) {}
 
     private static volatile @Nullable Parts parts;
 
     private PointHooks() {}
 
     static void install(Markers markers, Admission admission, ReaderHold readers) {
-        parts = new Parts(markers, admission, readers, new MarkerRequests());
+        parts = new Parts(markers, admission, readers, new MarkerRequests(), new CutAborts());
     }
 
     /** True if Kafka must not send the markers now. */
@@ -90,10 +91,18 @@ public final class PointHooks {
         }
     }
 
-    public static void truncated(UnifiedLog log) {
+    public static void truncating(UnifiedLog log) {
+        Parts now = parts;
+        if (now != null) {
+            now.aborts().truncationBegins(log);
+        }
+    }
+
+    public static void truncated(UnifiedLog log, boolean succeeded) {
         Parts now = parts;
         if (now != null) {
             now.readers().coverage().truncated(log);
+            now.aborts().truncationEnds(log, succeeded);
         }
     }
 
@@ -107,10 +116,19 @@ public final class PointHooks {
         return now == null ? bound : now.readers().stableBound(log, bound);
     }
 
-    public static FetchDataInfo read(UnifiedLog log, FetchIsolation isolation, FetchDataInfo read) throws IOException {
+    public static long reading() {
         Parts now = parts;
-        return now == null || isolation != FetchIsolation.HIGH_WATERMARK
-                ? read
+        return now == null ? 0 : now.aborts().readBegins();
+    }
+
+    public static FetchDataInfo read(UnifiedLog log, FetchIsolation isolation, long began, FetchDataInfo read)
+            throws IOException {
+        Parts now = parts;
+        if (now == null || isolation == FetchIsolation.LOG_END) {
+            return read;
+        }
+        return isolation == FetchIsolation.TXN_COMMITTED
+                ? now.aborts().readEnds(log, began, read)
                 : now.readers().read(log, read);
     }
 
