@@ -57,3 +57,9 @@ have removed a tombstone, and it is not enough; see [copying again](compaction-a
 They were first read from the producer state after the truncation, and kept in the leader's memory. A change of leader lost
 them, and a log that was emptied to be copied again never had them. They are now found before the truncation, from Kafka's
 last producer snapshot and the batch headers after it, and stored in the truncation's event. A dry run can list them too.
+
+## A repeated attempt that knew less
+
+In two of 32 drills the rejoin's report lacked transactions whose commit it had undone. The history of one showed the same event twice. A second attempt at the
+same ranges had, it seems, looked for undone commits after the first had truncated, and its event replaced the fuller one, since the ID named only the ranges.
+The ID now covers the transactions too, and the report takes the union.
