@@ -70,3 +70,15 @@ writer, 2,200 to 7,300 when 1 s behind, and 4,900 to 23,100 when 5 s behind. Not
 the offsets had settled first, which is the best case for both.
 
 Not measured: a delay between the sites, TLS, real disks, transactions, and several MirrorMaker workers.
+
+## Longer runs, which did not finish
+
+The benchmark now deletes each step's records once they are checked, and has a fifth pair, Twinlog at 150 ms between
+requests, to compare at equal lag. Three runs of five pairs with a 5 GB backlog all ended without a word during the
+catch-ups, on a machine with 125 GB. Memory is the likely cause, but we did not see it. So the default is four pairs and 2 GB.
+
+One cold, secured trial of five pairs on a busy machine (60 partitions, 2 MB/s, 2 s windows, 100 MB of backlog) gave 0.62
+for the steady CPU of both batched settings, 0.98 and 1.19 for the other two steady ratios, and 1.03 for catch-up.
+
+Two runs at 2 million records of 100 bytes a second (120 partitions, 60 ms, a busy machine) copied every record. Lag was 53
+and 58 ms at p50, and 246 and 575 ms at the worst partition's p99. In the first the producers were up to 4.5 s late.

@@ -35,8 +35,8 @@ final class BenchCommand extends Narrated {
             names = "--contenders",
             paramLabel = "NAME",
             split = ",",
-            defaultValue = "stock,twinlog,twinlog_batched,mm2,mm2_batched",
-            description = "The pairs to run.")
+            defaultValue = "stock,twinlog,mm2,mm2_batched",
+            description = "The pairs to run. There is also twinlog_batched.")
     Set<Contender> contenders;
 
     @Option(
@@ -73,7 +73,7 @@ final class BenchCommand extends Narrated {
     @Option(
             names = "--backlog-mb",
             paramLabel = "MB",
-            defaultValue = "8000",
+            defaultValue = "2000",
             description = "Each backlog, before compression.")
     int backlogMb;
 
