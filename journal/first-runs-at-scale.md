@@ -15,8 +15,8 @@ All had 12,000 partitions, 20,000 producers, 3,000 groups, 500 open transactions
 | 2 x 10 | 40 / 28 | The writer's CPU was full. No recovery point for over 40 s. After a loss of power the rejoin hung for good. |
 | 2 x 10 | 10 / not checked | Still full, and no point for 82 s. Abandoned. |
 | 2 x 48 | 200 / 197 | Switchover 5.0 s with a 3.3 s write gap. Failover after a loss of power: last write 8.4 s, last read 25.6 s. The rejoin found no first point until the load stopped. |
-| 2 x 48 | 200 / 201 | The figures in [performance.md](../docs/performance.md). The rejoin finished. |
-| 2 x 48 | 2,000 / 842 | Overloaded, and the check failed; see there. |
+| 2 x 48 | 200 / 201 | Switchover 7.8 s with a 5.1 s write gap, failover 8.2 s, rejoin 61 s, lag 423 ms, point age 7.7 s. |
+| 2 x 48 | 2,000 / 842 | Overloaded: a switchover took 49 s. The check missed records, probably since 45 s of retention overtook its readers. |
 
 ## What they changed
 
@@ -35,8 +35,4 @@ All had 12,000 partitions, 20,000 producers, 3,000 groups, 500 open transactions
 - That the slowest reader of a flip, up to 38 s late at 2,000 partitions, showed a fault in the product. It was always one of the
   drill's light groups, whose offset fetches queued behind other groups' commits.
 
-## Not yet known
-
-- Stock Kafka's own limit on these machines, without which the 842 MB/s says little.
-- Where the time goes between the command and the drain. At 2 x 48 the phases sum to 1.6 s of a 5.1 s command.
-- Why ending old transactions took 33.5 s of the 61 s rejoin; [transactional-ids.md](transactional-ids.md) has the likely cause.
+[scale.md](scale.md) goes on from here, and corrects one belief of this page: at full size the CPU is not the limit.

@@ -1,0 +1,65 @@
+# What limits a pair at full size
+
+## Problem
+
+At 2 x 48 the first runs delivered 842 of 2,000 MB/s, and missed every target but one at a tenth of that rate. We blamed the
+brokers' CPU, but had no run of stock Kafka to compare with.
+
+## Method
+
+Virtual machines with four cores a broker and eight a load machine, joined by tunnels with a 60 ms round trip between the sites.
+Each node noted its CPU by thread every 5 s. To try things cheaply we used a fifth of `kestrel` on 2 x 10, which gives each
+broker the same partitions and rate. Every row is one run.
+
+## Stock Kafka's own limit
+
+| Brokers | Asked, MB/s | Delivered | Produce p99 | Brokers' CPU |
+|---|---|---|---|---|
+| 1 x 10 | 416 | 413 | 414 ms | 67% |
+| 1 x 48 | 2,000 | 94% of their share, in the 13 of 16 shards whose records were saved | 2.4 s | 44% |
+
+The larger cluster is slower with less CPU. Its TCP round trips inside one site were 4 to 10 ms at the median, 130 to 330 ms at
+p90 and 750 ms at worst. So the network between these machines is full at that rate before any mirror adds to it. At 800 MB/s it is not.
+
+A consumer of the stock 1 x 10 cluster itself was 1.3 s behind in its worst partition at p99. The drill's `lag_ms` is measured with
+such a consumer, so on these machines it cannot show a lag of 110 ms.
+
+## Runs, and what each changed
+
+| Size, MB/s | Commit | Seen | Then |
+|---|---|---|---|
+| 2 x 10, 42 | d77d280 | 29% of a standby broker's samples were in the hold on readers, asked for every partition of every follower's fetch. Waking followers was most of the feeds' time | The bound is remembered, and a wake looks at one partition |
+| 2 x 10, 416 | 9395ea5, fc94ec1 | Flips in 2.8 s and 5.4 to 6.4 s. A rejoin after 37 s away took 94 and 96 s, and ended only after the load | See below |
+| 2 x 48, 2,000 | aa21b69 | Hot partitions fell 60 s behind with the CPU at 35%, and status gave many of them as 0 ms behind | Lag counts until the followers have a record; the shadows go first |
+| 2 x 48, 800 | 7b18df0 | A rejoin took 88 s while the median standby broker was 33% busy | After a restart the first brokers back led everything: 4 of 10 led nothing. A standby broker now takes its partitions back at once |
+| 2 x 10, 167 | 105f143, 64dff86 | That took a rejoin after 60 s away from 76.5 to 42.3 s | At 2 x 48 it still takes 91 s |
+| 2 x 48, 100, with 50,000 partitions | 7b18df0 | We killed the writer before its standby had rejoined, so the failover was refused. The restart tore 98 commits | [leaderless-markers.md](leaderless-markers.md) |
+| 2 x 30, every client stock | a495c7c | Four brokers of the new writer ran out of their 20,000 files; three of them were the only bootstrap servers. No result | Run again at 2 x 48, with every broker in the list |
+| 2 x 10, 42, with losses of power | c45907e | A new record was acknowledged with an older one's offset | See below |
+
+## The run with losses of power
+
+It had clocks 20 s ahead and behind, a loss of power in one broker of each side, an isolated writer, a writer that lost power behind
+a partition, and a standby that lost power whole. All six commands succeeded. The check failed in three ways.
+
+- By our mistake the load started 4 s before the link existed. Some clients took producer IDs from the standby, and then wrote to the
+  writer, which had issued the same ones. 64 fatal errors were recorded, those that we looked at all from that moment.
+- One of those producers found a real fault. The search for late retries knew a batch by its first sequence number alone, and gave a new
+  batch the offset of the other producer's. It now compares the records (`UnluckyProducersIT`).
+- The rejoin did not report 1,197 lost records and 34 undone commits. They were acknowledged in the writer's last second, and the loss of
+  power took them from every replica's page cache. Nothing is left to report them from, so this is now a stated limit.
+
+## Wrong guesses
+
+- That the brokers were short of CPU at full size. Kafka's fetch loops take what CPU there is and batch more when there is less, so 60%
+  at a tenth of the rate said nothing about the limit.
+- That the driver's broker was a bottleneck, at 90% against 50%. It was the one that we were profiling: starting the JVM's flight
+  recorder makes it compile again for 20 s. One run with it had a lag of 40 s, and the same without had 2 s.
+- That our answers' size had collapsed at the full rate. Stock Kafka showed the same delays with no mirror.
+
+## Not known
+
+- Whether 2 GB/s is held on a network that can carry it.
+- Why a rejoin at 2 x 48 takes twice as long as at 2 x 10 with the same load a broker. Aligning took 27 s against 5, and the last
+  partitions to catch up were those of the hottest topic.
+- Why one probe came 4.6 s after the median partition in the failover at 800 MB/s.
