@@ -61,3 +61,28 @@ minutes after a promotion; later, an unknown producer is one whose state has exp
 
 Looked at and found sound: a leader change after the cut and two failovers in a row (the log answers the same), and a last
 batch that retention has removed (no epoch counts as an old one).
+
+## A duplicate that is still open
+
+A secured `chaos-small` run (seed 3100) stored one record twice in its `failover-unclean` step, at offsets 3467 and 3749.
+
+| Time | What happened |
+|---|---|
+| 0 s | The record is stored at 3467 and crosses. Its leader is killed before the producer has the answer |
+| 11 s | A replica that ends at 3379 is elected, with the standby cut off. Six acknowledged batches of this producer are gone there too |
+| 25 to 30 s | That history takes writes, and any retry of the batch lies beyond a gap. Then the region dies, without having stored the record again |
+| 38 s | The standby, which never heard of the election, is cut at 3470 and stores the record again |
+
+The first guess was that the new writer had forgotten the batch. But it was its producer's last one there, and Kafka answers
+such a retry before any of our rules run. The refusal itself is in no log, and the segments were gone, so the steps were staged
+with single requests. The old writer answered `OUT_OF_ORDER_SEQUENCE_NUMBER`. After the failover, an unchanged retry got its first
+offset, and the same record in the next epoch was stored twice.
+
+The refusal is Kafka's own, and does no harm on one cluster, where the first copy is gone for good. The failover brings that copy
+back, so the fault is ours and the checker is right. None of these cures was built:
+
+| Option | Why not |
+|---|---|
+| Let the Java client cross the gap on the old writer, and keep its epoch | It loses a batch that is still on its way to the former leader; see [Order](#order) |
+| On the new writer, compare an epoch's first batches with the producer's last ones before the cut | Equal records with equal timestamps may be new ones. It trades a duplicate for a silent loss, which P4 forbids too |
+| Give a retriable error in place of the refusal, until the standby has followed the election | Sound, and the likely cure. But the leader must know that the standby has followed, and while the standby is down these producers would stall until their sends expire |
