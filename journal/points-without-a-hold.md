@@ -102,3 +102,13 @@ The real `StoredPoint` was fed a made-up minute of 500 commits a second, with ev
 | 50,000 | 238 | 166 | 3 |
 
 The drivers still call every broker, two or three times a pass on the standby and once on the writer, but with only what changed.
+
+## Markers that end no records
+
+A review found that a leader knew its commit markers in two ways, which disagreed. Kafka tells it of those that complete a
+transaction, and readers stop at those. After a restart it reads its log, and counted every commit marker, repeats too. So it
+could cut below records that had been read. No drill showed it.
+
+Telling the leader of repeats as well would need a hook before the append, out of order with the others. Reading on from the mark's stable offset
+would turn any mistake in that offset into a torn commit. Instead the read looks back from each marker for its producer's last batch,
+and passes over the marker only if that is a marker too, or if there is none (`LogsTest`).

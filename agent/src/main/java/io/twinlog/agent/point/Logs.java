@@ -6,6 +6,7 @@ import io.twinlog.core.link.Position;
 import io.twinlog.core.point.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
@@ -20,6 +21,11 @@ final class Logs {
 
     /** Where more than this would have to be read of a coordinator's log, a whole point is cheaper. */
     private static final long SHORT_READ_BYTES = 16L << 20;
+
+    private static final long FIRST_SPAN = 1 << 6;
+
+    /** Together the spans reach about a million records back. */
+    private static final long LAST_SPAN = 1 << 19;
 
     private Logs() {}
 
@@ -55,9 +61,31 @@ final class Logs {
                 == to;
     }
 
-    /** The first commit marker in a range, or else the end of the range. Reads only the headers of other batches. */
+    /**
+     * The first marker in a range that commits records, or else the end of the range. Readers are not stopped at one
+     * that commits none, such as a repeat, so a cut must not be either. Reads only the headers of other batches.
+     */
     static long firstCommit(UnifiedLog log, long from, long to) {
-        return find(log, from, to, Batches::isCommit);
+        return find(log, from, to, batch -> Batches.isCommit(batch) && mayEndRecords(log, batch));
+    }
+
+    /** Looks back for the producer's batch before its marker. If that lies too far back, the marker counts. */
+    private static boolean mayEndRecords(UnifiedLog log, RecordBatch marker) {
+        long end = marker.baseOffset();
+        for (long span = FIRST_SPAN; span <= LAST_SPAN && end > log.logStartOffset(); end -= span, span *= 2) {
+            AtomicReference<RecordBatch> last = new AtomicReference<>();
+            find(log, Math.max(log.logStartOffset(), end - span), end, batch -> {
+                if (batch.producerId() == marker.producerId()) {
+                    last.set(batch);
+                }
+                return false;
+            });
+            RecordBatch before = last.get();
+            if (before != null) {
+                return !before.isControlBatch();
+            }
+        }
+        return end > log.logStartOffset();
     }
 
     /** Whether a batch is a commit marker, or a marker that cleaning has emptied. */
