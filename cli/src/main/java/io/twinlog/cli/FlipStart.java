@@ -1,0 +1,52 @@
+package io.twinlog.cli;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Operator.DescribeLink;
+import io.twinlog.core.call.Operator.ListLinks;
+import io.twinlog.core.call.Operator.Progress;
+import io.twinlog.core.call.Operator.StartFlip;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.FlipReport.Kind;
+import java.util.List;
+
+/**
+ * Orders a flip. If the answer is lost with a broker, the flip can end before the order is repeated, and the cluster
+ * then refuses it as the writer. Only the state from before the order tells that from a command to the wrong cluster.
+ */
+final class FlipStart {
+    /** A cluster that is asked until it answers. */
+    interface Cluster {
+        <R> R insist(Call<R> call) throws InterruptedException;
+    }
+
+    private final Cluster cluster;
+    private final List<Link> before;
+
+    FlipStart(Cluster cluster) throws InterruptedException {
+        this.cluster = cluster;
+        this.before = cluster.insist(new ListLinks()).links();
+    }
+
+    Progress order(StartFlip order) throws InterruptedException {
+        try {
+            return cluster.insist(order);
+        } catch (Refusal refusal) {
+            if (order.dryRun() || order.kind() == Kind.REJOIN) {
+                throw refusal;
+            }
+            Link now = cluster.insist(new DescribeLink(order.link())).link();
+            if (before.stream().noneMatch(then -> tookOffice(then, now))) {
+                throw refusal;
+            }
+            return new Progress(now.name(), now.generation(), "reading the report", null);
+        }
+    }
+
+    private static boolean tookOffice(Link then, Link now) {
+        return then.spec().id().equals(now.spec().id())
+                && !then.state().inOffice()
+                && now.state().inOffice()
+                && now.generation() > then.generation();
+    }
+}
