@@ -102,6 +102,12 @@ enum Hook {
             "lastStableOffset",
             1,
             "mirror.AbortIndexAdvice"),
+    /** Keeps a cleaner that resumes inside a segment from taking committed records for aborted. */
+    ABORT_RANGE(
+            "org.apache.kafka.storage.internals.log.LocalLog",
+            "collectAbortedTransactions",
+            3,
+            "mirror.AbortRangeAdvice"),
     /** Applies a flip that the replica missed, before it leads. */
     ELECT("kafka.cluster.Partition", "makeLeader", 5, "mirror.MirrorAdvice$Elect"),
     /** Empties a replica that was away while its leader copied the log again, before it fetches. */
