@@ -74,8 +74,8 @@ None of the others was built. Two things narrow it:
 
 Two instances then come with the old producer ID, and both must abort. The first used to keep the ID, even if it was the zombie.
 But the later instance proves itself by its higher epoch. The coordinator now remembers whom it renewed, and lets a higher epoch
-of the same old producer ID take over as a new instance would. A new instance on the new writer ends that. The memory is not in
-the log, since Kafka's entry has no field left once the ID is in use again.
+of the same old producer ID take over as a new instance would. A new instance on the new writer ends that. The log holds that memory
+only until the ID is in use again, when Kafka's entry has no field left.
 
 ## A transaction that a new link splits
 
@@ -107,9 +107,23 @@ Its first test failed in one run of three with `INVALID_PRODUCER_ID_MAPPING`, wh
 was left to Kafka to refuse. If the load ended between the two looks, Kafka found no such ID, since none had been carried over yet.
 The cause was read from the code. The refusal is now given from the first look.
 
-One drill then fenced a live producer whose coordinator moved between storing its new ID and answering. The stored entry names the
-previous ID, but looks the same after a new instance's start, and no longer holds the epoch that tells a zombie. Answering from it
-could give two producers one identity, so this stays a limit.
+## A new ID whose answer was lost
+
+About one fault drill in twelve fenced a live producer. In `chaos-small` with seed 5007, a coordinator stored the producer's new ID,
+found a connection closed as it answered, and was replaced 150 ms later. Its successor knew nothing of the renewal, so Kafka fenced
+the retry. This stood as a limit for a while, because I looked only at what Kafka's own transition stores.
+
+| Option | Why not |
+|---|---|
+| Answer from the entry's previous producer ID | It looks the same after a new instance's start, and lacks the epoch that tells a zombie. Two producers could get one identity |
+| Low bits of the timeout | Too few for an epoch and an ID, and they outlive the first use |
+| A mark written after Kafka's transition | The coordinator can move between the two records |
+| Write the new entry ourselves, with a mark in its start time | Chosen. One record holds both, and Kafka erases the mark at the first use or a new instance's start |
+
+Kafka's transition insists on a start time of -1, so the entry is replaced as at a promotion. The mark holds the old epoch and a 40-bit
+hash of the old ID, as the previous ID is not stored under transaction version 0. The price is a worker thread for each renewal
+until it is replicated, 128 at most on a broker; the rest retry. That was not measured at scale. `UnluckyProducersIT` moves the coordinator
+and repeats the request. A take-over of an ID in use still goes through Kafka and leaves no mark, and a further flip drops the mark.
 
 ## A transaction that began after the handover
 

@@ -2,6 +2,7 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
+import io.twinlog.core.producers.RenewalMark;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;
 import java.util.Objects;
@@ -11,11 +12,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.server.common.TransactionVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of what Kafka holds for a transactional ID.
  *
  * @param topics those in its open transaction
+ * @param renewal null unless the producer ID was made for a returning producer, and is yet to be used
  */
 record Entry(
         String name,
@@ -23,7 +26,8 @@ record Entry(
         int timeoutMs,
         long updatedMs,
         TransactionVersion version,
-        Set<String> topics) {
+        Set<String> topics,
+        @Nullable RenewalMark renewal) {
 
     static Entry of(TransactionMetadata kafkas) {
         return kafkas.inLock(() -> new Entry(
@@ -38,7 +42,15 @@ record Entry(
                 kafkas.txnTimeoutMs(),
                 kafkas.txnLastUpdateTimestamp(),
                 kafkas.clientTransactionVersion(),
-                kafkas.topicPartitions().stream().map(TopicPartition::topic).collect(Collectors.toSet())));
+                kafkas.topicPartitions().stream().map(TopicPartition::topic).collect(Collectors.toSet()),
+                RenewalMark.decode(kafkas.txnStartTimestamp())));
+    }
+
+    static Entry renewed(String name, @Nullable Entry old, long newId, int timeoutMs, RenewalMark renewal) {
+        TransactionVersion version = old == null ? TransactionVersion.TV_0 : old.version;
+        long previousId = old == null ? -1 : old.id.producerId();
+        var id = new TransactionalId(newId, previousId, (short) 0, State.EMPTY, version.supportsEpochBump(), null);
+        return new Entry(name, id, timeoutMs, System.currentTimeMillis(), version, Set.of(), renewal);
     }
 
     private static State state(TransactionState kafkas) {
@@ -52,10 +64,10 @@ record Entry(
     }
 
     Entry with(TransactionalId changed) {
-        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of());
+        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of(), null);
     }
 
-    /** Only for an idle entry with a mark. */
+    /** Only for an idle entry with a mark of either kind. */
     TransactionMetadata toKafkas() {
         TransactionState state =
                 switch (id.state()) {
@@ -74,7 +86,9 @@ record Entry(
                 timeoutMs,
                 state,
                 Set.of(),
-                Objects.requireNonNull(id.mark()).encode(),
+                renewal != null
+                        ? renewal.encode()
+                        : Objects.requireNonNull(id.mark()).encode(),
                 updatedMs,
                 version);
     }

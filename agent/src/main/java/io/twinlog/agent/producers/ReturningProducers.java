@@ -27,7 +27,6 @@ import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionStateManagerConfig;
@@ -50,7 +49,8 @@ final class ReturningProducers {
     private final Broker broker;
     private final Handover handover;
     private final DoubtfulCommits doubtful;
-    /** By transactional ID, until a new instance starts here. Kafka's memory of a lost answer lasts no longer. */
+    private final StoredRenewals stored;
+    /** By transactional ID, until a new instance starts here. An entry tells of its renewal only until it is used. */
     private final Recent<String, Renewal> renewed = new Recent<>(MAX_REMEMBERED);
 
     private final Recent<Identity, Boolean> aborted = new Recent<>(MAX_REMEMBERED);
@@ -68,6 +68,7 @@ final class ReturningProducers {
         this.broker = broker;
         this.handover = handover;
         doubtful = new DoubtfulCommits(broker);
+        stored = new StoredRenewals(broker);
     }
 
     void register() {
@@ -198,13 +199,12 @@ final class ReturningProducers {
             return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : Errors.UNKNOWN_PRODUCER_ID);
         }
         aborted.put(Identity.of(asked), true);
-        int longest = broker.server().config().getInt(TransactionStateManagerConfig.TRANSACTIONS_MAX_TIMEOUT_MS_CONFIG);
         return givesIdentity
                 ? renew(
                         request,
                         asked,
                         entry,
-                        Math.min(longest, entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs()))
+                        Math.min(longestTimeoutMs(), entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs()))
                 : give(request, -1, (short) -1);
     }
 
@@ -229,18 +229,38 @@ final class ReturningProducers {
         return fail(request, Errors.UNKNOWN_PRODUCER_ID);
     }
 
-    /** Names a marked entry as it was judged, so that a new instance that comes between wins. One in use is taken over. */
+    private int longestTimeoutMs() {
+        return broker.server().config().getInt(TransactionStateManagerConfig.TRANSACTIONS_MAX_TIMEOUT_MS_CONFIG);
+    }
+
+    /** Replaces a marked entry only as it was judged, so that a new instance that comes between wins. */
     private boolean renew(Request request, TransactionRequest asked, @Nullable Entry entry, int timeoutMs) {
-        long expectedId = entry == null ? asked.producerId() : entry.id().producerId();
-        boolean inUse = entry != null && entry.id().mark() == null;
+        if (timeoutMs <= 0 || timeoutMs > longestTimeoutMs()) {
+            return fail(request, Errors.INVALID_TRANSACTION_TIMEOUT);
+        }
         renewing.merge(Identity.of(asked), 1, Integer::sum);
+        if (entry != null && entry.id().mark() == null) {
+            return takeOver(request, asked, timeoutMs);
+        }
+        stored.renew(asked, entry, timeoutMs).whenComplete((newId, failure) -> {
+            if (failure == null) {
+                answerRenewal(request, asked, Errors.NONE, newId, (short) 0);
+            } else {
+                answerRenewal(request, asked, Errors.CONCURRENT_TRANSACTIONS, -1, (short) -1);
+            }
+        });
+        return true;
+    }
+
+    /** As a new instance would, since the entry may have an open transaction. */
+    private boolean takeOver(Request request, TransactionRequest asked, int timeoutMs) {
         Shard.coordinator(broker)
                 .handleInitProducerId(
                         asked.id(),
                         timeoutMs,
                         false,
                         false,
-                        Option.apply(inUse ? null : new ProducerIdAndEpoch(expectedId, TransactionalId.CLOSED_EPOCH)),
+                        Option.empty(),
                         result -> {
                             answerRenewal(request, asked, result.error(), result.producerId(), result.producerEpoch());
                             return BoxedUnit.UNIT;
@@ -268,7 +288,9 @@ final class ReturningProducers {
         if (renewing.containsKey(Identity.of(asked)) && isAuthorized(request, asked)) {
             return fail(request, Errors.CONCURRENT_TRANSACTIONS);
         }
-        Renewal last = renewed.get(asked.id());
+        Renewal last = entry.renewal() == null || asked.producerId() < 0
+                ? renewed.get(asked.id())
+                : entry.renewal().recall(asked.producerId(), entry.id());
         if (last == null || !isAuthorized(request, asked)) {
             return false;
         }

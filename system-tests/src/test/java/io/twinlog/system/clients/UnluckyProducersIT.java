@@ -42,6 +42,8 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Producers whose timing is the worst, in one story: east switches over to west, is failed back to, and west rejoins. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -53,6 +55,7 @@ class UnluckyProducersIT {
     private static final String UNTOUCHED = "untouched";
     private static final String OFFLINE = "coordinator-offline";
     private static final String LAST_BROKER = EAST + "/103";
+    private static final List<Errors> FENCED = List.of(Errors.PRODUCER_FENCED, Errors.INVALID_PRODUCER_ID_MAPPING);
     private static final int OLD_END = 4;
     private static final long LATE = 900_001;
     private static final long CROWD = 900_002;
@@ -181,12 +184,20 @@ class UnluckyProducersIT {
             commit(old.get(id), TRANSFERS, id);
             identities.put(id, west.describe(id));
         }
-        awaitTransfer(EAST, "goes-on");
-        keepCoordinatorOnLastBroker();
+        for (String id : List.of("unanswered-1", "unanswered-2")) {
+            transactors.start(id, 1);
+            commit(transactors.start(id, 1), TRANSFERS, id);
+            identities.put(id, west.describe(id));
+        }
+        awaitTransfer(EAST, "unanswered-2");
+        placeCoordinator(OFFLINE, List.of(103));
         sandbox.stop(LAST_BROKER);
         sandbox.awaitPromotable(EAST);
         sandbox.cut(WEST, EAST);
         successor = transactors.start("taken-over", 2);
+        transactors.start("unanswered-unknown", 1);
+        transactors.start("unanswered-unknown", 1);
+        identities.put("unanswered-unknown", west.describe("unanswered-unknown"));
         old.get("goes-on").beginTransaction();
         send(old.get("goes-on"), TRANSFERS, "lost");
         sandbox.kill(WEST);
@@ -234,10 +245,48 @@ class UnluckyProducersIT {
         assertThat(report.get("lost_commits")).extracting(JsonNode::asText).containsExactly("goes-on");
     }
 
-    private void keepCoordinatorOnLastBroker() {
+    @ParameterizedTest
+    @CsvSource({"unanswered-1, 1", "unanswered-2, 2", "unanswered-unknown, 1"})
+    @Order(9)
+    void theNextCoordinatorRepeatsANewIdentityToItsOwnerAlone(String id, int protocol) throws Exception {
+        long oldId = identities.get(id).producerId();
+        int epoch = identities.get(id).producerEpoch();
+        Wire.Given lost = east.renew(id, oldId, epoch, protocol);
+        assertThat(lost.error()).isEqualTo(Errors.NONE);
+        assertThat(lost.producerId()).isNotEqualTo(oldId);
+
+        moveCoordinator(id);
+
+        assertThat(east.renew(id, oldId, epoch, protocol)).isEqualTo(lost);
+        assertThat(east.renew(id, oldId, epoch - 1, protocol).error())
+                .as("a zombie")
+                .isIn(FENCED);
+        assertThat(east.renew(id, oldId + 1, epoch, protocol).error())
+                .as("a stranger")
+                .isIn(FENCED);
+
+        KafkaProducer<String, String> next = transactors.start(id, protocol);
+        assertThat(east.renew(id, oldId, epoch, protocol).error())
+                .as("after a new instance")
+                .isIn(FENCED);
+        moveCoordinator(id);
+        assertThat(east.renew(id, oldId, epoch, protocol).error())
+                .as("and another move")
+                .isIn(FENCED);
+        commit(next, TRANSFERS, id + " next");
+    }
+
+    private void moveCoordinator(String id) {
+        int from = east.coordinator(id).id();
+        placeCoordinator(
+                id, Stream.of(101, 102, 103).filter(broker -> broker != from).toList());
+        Await.until(LIMIT, () -> east.coordinator(id).id() != from, () -> "the coordinator has not moved");
+    }
+
+    private void placeCoordinator(String id, List<Integer> brokers) {
         try (Admin admin = admin(EAST)) {
-            var alone = Optional.of(new NewPartitionReassignment(List.of(103)));
-            get(admin.alterPartitionReassignments(Map.of(east.transactionLog(OFFLINE), alone))
+            var replicas = Optional.of(new NewPartitionReassignment(brokers));
+            get(admin.alterPartitionReassignments(Map.of(east.transactionLog(id), replicas))
                     .all());
             Await.until(
                     LIMIT,

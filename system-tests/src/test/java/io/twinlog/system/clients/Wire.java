@@ -23,6 +23,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -40,6 +41,8 @@ import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -137,6 +140,40 @@ final class Wire implements AutoCloseable {
                         true)
                 .build((short) version);
         return untilAnswered(() -> ((EndTxnResponse) send(coordinator(transactionalId), request)).error());
+    }
+
+    record Given(Errors error, long producerId, int epoch) {}
+
+    /** Asks for the next identity: with InitProducerId in the first protocol, and with an abort in the second. */
+    Given renew(String transactionalId, long producerId, int epoch, int protocol) {
+        AbstractRequest request = protocol == 1
+                ? new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
+                                .setTransactionalId(transactionalId)
+                                .setTransactionTimeoutMs(60_000)
+                                .setProducerId(producerId)
+                                .setProducerEpoch((short) epoch))
+                        .build((short) 4)
+                : new EndTxnRequest.Builder(
+                                new EndTxnRequestData()
+                                        .setTransactionalId(transactionalId)
+                                        .setProducerId(producerId)
+                                        .setProducerEpoch((short) epoch),
+                                true)
+                        .build((short) 5);
+        AtomicReference<Given> given = new AtomicReference<>();
+        untilAnswered(() -> {
+            given.set(given(send(coordinator(transactionalId), request)));
+            return given.get().error();
+        });
+        return given.get();
+    }
+
+    private static Given given(AbstractResponse response) {
+        if (response instanceof InitProducerIdResponse init) {
+            return new Given(init.error(), init.data().producerId(), init.data().producerEpoch());
+        }
+        EndTxnResponse end = (EndTxnResponse) response;
+        return new Given(end.error(), end.data().producerId(), end.data().producerEpoch());
     }
 
     /** Adds partition 0 to a transaction of the first protocol. */
