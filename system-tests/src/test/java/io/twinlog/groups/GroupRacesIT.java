@@ -260,7 +260,10 @@ class GroupRacesIT {
             producer.send(new ProducerRecord<>(IDLE.topic(), "after"));
             producer.commitTransaction();
         }
-        assertThat(west.readAll(IDLE.topic())).extracting(ConsumerRecord::value).endsWith("after");
+        // Kafka answers a commit before it has written the markers.
+        soon().untilAsserted(() -> assertThat(west.readAll(IDLE.topic()))
+                .extracting(ConsumerRecord::value)
+                .endsWith("after"));
     }
 
     @Test
