@@ -62,7 +62,7 @@ minutes after a promotion; later, an unknown producer is one whose state has exp
 Looked at and found sound: a leader change after the cut and two failovers in a row (the log answers the same), and a last
 batch that retention has removed (no epoch counts as an old one).
 
-## A duplicate that is still open
+## A duplicate after an election that the standby never heard of
 
 A secured `chaos-small` run (seed 3100) stored one record twice in its `failover-unclean` step, at offsets 3467 and 3749.
 
@@ -79,10 +79,19 @@ with single requests. The old writer answered `OUT_OF_ORDER_SEQUENCE_NUMBER`. Af
 offset, and the same record in the next epoch was stored twice.
 
 The refusal is Kafka's own, and does no harm on one cluster, where the first copy is gone for good. The failover brings that copy
-back, so the fault is ours and the checker is right. None of these cures was built:
+back, so the fault is ours and the checker is right. There were three cures:
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Let the Java client cross the gap on the old writer, and keep its epoch | It loses a batch that is still on its way to the former leader; see [Order](#order) |
 | On the new writer, compare an epoch's first batches with the producer's last ones before the cut | Equal records with equal timestamps may be new ones. It trades a duplicate for a silent loss, which P4 forbids too |
-| Give a retriable error in place of the refusal, until the standby has followed the election | Sound, and the likely cure. But the leader must know that the standby has followed, and while the standby is down these producers would stall until their sends expire |
+| Give a retriable error in place of the refusal, until the standby has followed the election | Chosen. While the standby is down these producers stall until their sends expire, which they can see; a duplicate they cannot |
+
+It was first filed as an open fault, on the guess that telling the leader would need a new message. Seed 5103 then stored five records
+twice at the same step, so two of 16 secured runs had met it. The message already existed: the standby describes its log to every new leader
+before it fetches, and again after it has truncated. With the log's end added, the leader sees whether the copy is a prefix of its own
+(`LostTails`, staged in `TornRetryIT`).
+
+A known producer's gap proves a loss, so the leader need not have seen the election. An unknown producer is mostly one whose state expired
+after an idle day. Delaying those after every change of leader would let a standby's outage fail ordinary sends, so they are delayed only by
+a broker that saw the unclean election. That, and the moment before the standby's followers truncate, are stated limits of P4.

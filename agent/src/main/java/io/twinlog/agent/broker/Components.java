@@ -33,6 +33,7 @@ final class Components {
         // Mirroring.
         all.add(new UncutPartitions(broker));
         all.add(new SuffixAnswers(broker));
+        all.add(new io.twinlog.agent.mirror.LostTails(broker));
         all.add(new io.twinlog.agent.mirror.Mirror(broker));
 
         // The recovery point.

@@ -33,8 +33,11 @@ final class SourceLogs {
     /** To a broker of the writer. */
     record DescribeSources(String link, UUID linkId, List<Wanted> partitions) implements Call<Described> {}
 
-    /** @param eras those of the asker's log */
-    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras) {}
+    /**
+     * @param eras those of the asker's log
+     * @param end of the asker's log; 0 if it is empty
+     */
+    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras, long end) {}
 
     /** @param logs in the order asked; null where the broker does not lead in that epoch, or has not cut the log yet */
     record Described(LinkState state, List<@Nullable SourceLog> logs) {}
@@ -84,14 +87,11 @@ final class SourceLogs {
                     .orElse(-1L);
             Logs.partition(broker, new TopicPartition(topic.name(), wanted.id().index()))
                     .map(partition -> new Leader(broker, partition, wanted.id(), wanted.sourceEpoch()))
-                    .ifPresent(leader -> leader.shared(
-                            () -> true,
-                            () -> logs.set(
-                                    index,
-                                    new SourceLog(
-                                            Logs.describe(leader.log(), cleanedBelow, wanted.eras()),
-                                            leader.log().highWatermark(),
-                                            cut))));
+                    .ifPresent(leader -> leader.shared(() -> true, () -> {
+                        broker.service(LostTails.class).aligning(leader, new Lineage(0, wanted.end(), wanted.eras()));
+                        Alignment.Log log = Logs.describe(leader.log(), cleanedBelow, wanted.eras());
+                        logs.set(index, new SourceLog(log, leader.log().highWatermark(), cut));
+                    }));
         }
         return new Described(link.state(), logs);
     }

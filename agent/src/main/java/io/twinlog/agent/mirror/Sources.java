@@ -10,6 +10,7 @@ import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.mirror.Lineage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,10 +109,11 @@ final class Sources {
     /** @param routes all to one broker, each with the local leader that asks */
     <T> SourceLogs.Described describe(Map<T, Route> routes, Function<T, Leader> asker) {
         List<SourceLogs.Wanted> wanted = new ArrayList<>();
-        routes.forEach((key, route) -> wanted.add(new SourceLogs.Wanted(
-                route.id(),
-                route.sourceEpoch(),
-                Logs.lineage(asker.apply(key).log()).eras())));
+        routes.forEach((key, route) -> {
+            Lineage own = Logs.lineage(asker.apply(key).log());
+            wanted.add(
+                    new SourceLogs.Wanted(route.id(), route.sourceEpoch(), own.eras(), own.isEmpty() ? 0 : own.end()));
+        });
         Endpoint to = routes.values().iterator().next().endpoint();
         return call(broker, link, to, new SourceLogs.DescribeSources(link.name(), link.id(), wanted));
     }

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
+import io.twinlog.agent.mirror.LostTails;
 import io.twinlog.agent.producers.LateRetries.Retry;
 import io.twinlog.agent.sync.FalseRetries;
 import io.twinlog.core.link.EpochBands;
@@ -155,10 +156,12 @@ public final class SequenceGaps implements Component {
         // The fence refuses batches on a link's first writer too.
         boolean unknown = last.producerEpoch() == Sequences.NONE;
         if (client == null || !(unknown || Handover.wasPromoted(broker.view(), link))) {
+            checkLossIsFinal(link, partition, unknown);
             return false;
         }
         Lane lane = new Lane(client.connectionId, partition);
         if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
+            checkLossIsFinal(link, partition, unknown);
             meanings.put(lane, OUT_OF_ORDER);
         } else if (refused.get(lane) == null) {
             return true;
@@ -166,6 +169,13 @@ public final class SequenceGaps implements Component {
             toClose.put(client.connectionId, true);
         }
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+    }
+
+    /** Told "out of order", a client numbers its batch anew, and a failover could then bring back the first copy. */
+    private void checkLossIsFinal(Link link, TopicPartition partition, boolean unknown) {
+        if (broker.service(LostTails.class).mayReturn(link, partition, !unknown)) {
+            throw new NotLeaderOrFollowerException("The standby may still hold this batch.");
+        }
     }
 
     private int bandAt(TopicPartition partition, long offset) {
