@@ -83,7 +83,7 @@ final class PartitionHistory {
         this.log = finalLog(writer, false);
         this.visible = transactional ? finalLog(writer, true) : log;
         this.hangsFrom = Optional.ofNullable(stops.get(finalReader(writer, true)))
-                .flatMap(stop -> log.at(stop.position()))
+                .flatMap(stop -> log.at(stop.position()).or(() -> cleanedAway(writer, stop.position())))
                 .filter(first -> torn(first.transaction()))
                 // A cut aborts all that is open.
                 .filter(first -> evidence.timeline().flips().stream()
@@ -94,6 +94,14 @@ final class PartitionHistory {
                 .map(Read::transaction)
                 .filter(id -> id != 0)
                 .forEach(behindHang::add);
+    }
+
+    /** What the writer last served at an offset. Its cleaner may remove an aborted record before an election discards the marker. */
+    private Optional<Read> cleanedAway(Site writer, long offset) {
+        return readsOf(Role.WATCHER.at(writer)).stream()
+                .filter(read -> read.offset() == offset)
+                .reduce((earlier, later) -> later)
+                .filter(read -> compacted && !tears.discarded(read));
     }
 
     /** Where retention is short nothing is left to scan, and the watchers' records stand in. */

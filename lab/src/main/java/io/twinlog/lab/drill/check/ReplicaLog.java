@@ -63,7 +63,10 @@ public final class ReplicaLog implements AutoCloseable {
             boolean compacted = layout.compacted(layout.topicOf(partition));
             long end = all.stream().mapToLong(ReplicaLog::end).max().orElse(0);
             long start = elected.stream()
-                    .flatMapToLong(one -> all.stream().mapToLong(other -> one.sharedBelow(other, compacted)))
+                    .flatMapToLong(one -> all.stream()
+                            .mapToLong(other -> Math.min(
+                                    one.sharedBelow(other, compacted),
+                                    compacted ? Math.min(one.outlasts(other), other.outlasts(one)) : end)))
                     .min()
                     .orElse(end);
             if (start < end) {
@@ -109,8 +112,22 @@ public final class ReplicaLog implements AutoCloseable {
         return Math.min(end(), other.end());
     }
 
-    /** The first batch to which the replica's file of epochs gives another epoch than its own. Replicas find by that file where they part. */
-    Optional<String> misfiledBatch() {
+    /**
+     * Where the other replica began a leader epoch while this one went on with an older one, or else this one's end. Its
+     * file of epochs still shows that when compaction has removed the batches there.
+     */
+    private long outlasts(ReplicaLog other) {
+        TreeMap<Long, Integer> epochs = other.epochs();
+        return batches.stream()
+                .flatMap(batch -> epochs.headMap(batch.lastOffset(), true).entrySet().stream()
+                        .filter(begun -> begun.getValue() > batch.partitionLeaderEpoch()))
+                .mapToLong(Map.Entry::getKey)
+                .min()
+                .orElse(end());
+    }
+
+    /** The filed leader epochs, by their first offset. */
+    private TreeMap<Long, Integer> epochs() {
         TreeMap<Long, Integer> epochs = new TreeMap<>();
         try {
             Path file = folder.resolve("leader-epoch-checkpoint");
@@ -122,6 +139,12 @@ public final class ReplicaLog implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        return epochs;
+    }
+
+    /** The first batch to which the replica's file of epochs gives another epoch than its own. Replicas find by that file where they part. */
+    Optional<String> misfiledBatch() {
+        TreeMap<Long, Integer> epochs = epochs();
         // The file begins at the log start, which may lie within a segment. Its last epochs are written late, and
         // rebuilt after a crash.
         int lastFiled = epochs.isEmpty() ? -1 : epochs.lastEntry().getValue();

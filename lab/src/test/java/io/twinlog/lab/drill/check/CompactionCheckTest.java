@@ -64,6 +64,22 @@ class CompactionCheckTest {
     }
 
     @Test
+    void aTransactionWhoseRecordWasCleanedAwayMayHangOnlyIfItLostItsMarker() throws IOException {
+        long transaction = TRANSACTOR.id(9);
+        Sent aborted = write(5, 70, false, transaction);
+        story.events.add(new Ended(transaction, 1, Outcome.ABORTED, us(70), us(81), us(81)));
+        story.events.add(new Stopped(COMPACTED, Role.COMMITTED_SCANNER.at(Site.WEST), 5, 9));
+        story.faults.add(new Fault("unclean", us(80), us(90), us(85), Map.of(COMPACTED, new Tear(6, 7, Set.of()))));
+        assertThat(broken()).containsExactly("no-hanging-transaction");
+
+        story.events.add(Story.read(Role.WATCHER.at(Site.WEST), aborted, 70.1));
+        assertThat(broken()).isEmpty();
+
+        story.retell(new Ended(transaction, 1, Outcome.ABORTED, us(70), us(71), us(71)));
+        assertThat(broken()).containsExactly("no-hanging-transaction");
+    }
+
+    @Test
     void catchesADeletedKeyThatIsBackOnTheStandby() throws IOException {
         Sent value = write(0, 10, false, 0);
         write(1, 11, true, 0);

@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Profiles;
 import io.twinlog.lab.drill.record.Timeline.Tear;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplicaLogTest {
     private static final long TRANSACTION = Story.TRANSACTOR.id(1);
 
-    private final Layout layout = new Story().layout;
+    private Layout layout = new Story().layout;
     private final Path dir;
 
     ReplicaLogTest(@TempDir Path dir) {
@@ -61,6 +62,21 @@ class ReplicaLogTest {
                         broker("behind", data(0, 0, TRANSACTION)),
                         broker("ahead", data(0, 0, TRANSACTION), marker)))
                 .isEqualTo(Map.of(Story.DEBITS, new Tear(1, 2, Set.of(TRANSACTION))));
+    }
+
+    @Test
+    void aTearBeginsWhereTheEpochsPartEvenIfCompactionRemovedTheBatchThere() throws IOException {
+        layout = new Layout(Profiles.parse("partitions = 7\ntopics = 7\ncompacted = true"));
+        List<Path> ahead = broker("ahead", data(0, 0, 1), data(2, 1, 1));
+        List<Path> parted = broker("parted", data(0, 0, 1), data(1, 0, 2));
+        List<Path> behind = broker("behind", data(0, 0, 1), data(1, 1, 2));
+        Files.writeString(
+                parted.get(0).resolve(layout.name(Story.DEBITS).toString()).resolve("leader-epoch-checkpoint"),
+                "0\n1\n0 0\n");
+
+        assertThat(ReplicaLog.tears(layout, parted, ahead))
+                .isEqualTo(Map.of(Story.DEBITS, new Tear(1, 3, Set.of(1L, 2L))));
+        assertThat(ReplicaLog.tears(layout, behind, ahead)).isEqualTo(Map.of(Story.DEBITS, new Tear(2, 3, Set.of(1L))));
     }
 
     @Test
