@@ -53,12 +53,28 @@ final class GroupCheck implements Check {
             }
             previousOffset = read.offset();
         }
+        while (next < expected.size() && committedPast(partition, group, expected.get(next))) {
+            next++;
+        }
         if (next < expected.size() && partition.due(expected.get(next))) {
             partition.report(
                     Rule.CLIENTS_RESUME,
                     group + " never read offset " + expected.get(next).offset() + " or the "
                             + (expected.size() - next - 1) + " records after it");
         }
+    }
+
+    /** Behind an open transaction, no later record shows that the group went on past a reused offset. Its last commit does. */
+    private static boolean committedPast(PartitionHistory partition, Client group, Read record) {
+        return partition.tears.reused(record.offset())
+                && partition.commits.getOrDefault(group, List.of()).stream()
+                        .max(Comparator.comparingLong(Committed::sentUs))
+                        .filter(last -> last.offset() > record.offset())
+                        .filter(last -> partition
+                                .tears
+                                .lowest(last.sentUs(), Long.MAX_VALUE)
+                                .isEmpty())
+                        .isPresent();
     }
 
     private void explainSkip(PartitionHistory partition, Read read, List<Read> passed) {
