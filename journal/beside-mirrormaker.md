@@ -18,6 +18,29 @@ The first trial hung on a writer that had no link yet: one producer was refused 
 a moment before. It looks like a new leader that refused the first batch and took the second. The benchmark now waits
 for leaders, and it has not recurred.
 
+## The figures of release 0.1.0
+
+The next three sections are of 0.1.0 too. One 32-core AMD EPYC virtual machine with 125 GB, data in memory, no delay
+between the sites, steady windows of 4 s. Medians of three runs:
+
+| | Twinlog | MirrorMaker | Batched | No mirror |
+|---|---|---|---|---|
+| Catch-up of 2 GB, MB/s | 1,910 | 790 | 770 | |
+| Catch-up, CPU seconds a GB | 4.1 | 13.9 | 14.8 | |
+| Cores at a steady 20 MB/s | 8.0 | 13.8 | 8.4 | 5.0 |
+| Produce p99, ms | 47 | 31 | 40 | 32 |
+| Lag to a reader on the standby, p50 / p99, ms | 25 / 51 | 14 / 46 | 149 / 219 | |
+| The worst partition's p99, ms | 66 | 67 | 258 | |
+| Records re-read by a group 1 s behind, once the mirror is level | 0 | 6,400 | 6,812 | |
+
+| Ratio | The three runs | Target | |
+|---|---|---|---|
+| `catch_up_ratio` | 2.09, 2.42, 2.76 | 2.5 or more | Missed narrowly |
+| `catch_up_cpu_ratio` | 0.41, 0.30, 0.27 | 0.45 | Met |
+| `steady_cpu_ratio`, at about the same lag | 0.35, 0.34, 0.35 | 0.5 | Met |
+| `steady_cpu_ratio_batched`, at four times Twinlog's lag | 0.85, 0.88, 0.98 | 0.5 | Missed |
+| `produce_p99_ratio` | 1.06, 1.50, 1.22 | 1.1 | Missed |
+
 ## Catch-up
 
 All runs were on one otherwise idle 32-core machine, with the data in `/dev/shm`.
@@ -82,3 +105,23 @@ for the steady CPU of both batched settings, 0.98 and 1.19 for the other two ste
 
 Two runs at 2 million records of 100 bytes a second (120 partitions, 60 ms, a busy machine) copied every record. Lag was 53
 and 58 ms at p50, and 246 and 575 ms at the worst partition's p99. In the first the producers were up to 4.5 s late.
+
+## Did the new fetch path slow catch-up?
+
+One run on a busy machine gave a `catch_up_ratio` of 1.50, after the changes in [lanes](lanes.md) and
+[twin leaders](twin-leaders.md). So 0.1.0 and 0.2.0 (at "Give the benchmark defaults that fit, and record its runs") ran in
+turn on an idle machine of the kind above, each with its own benchmark, `--rounds 1` and a backlog of 2 GB.
+
+| | 0.1.0, `--warm-up 3 --seconds 1` | 0.2.0, `--steps steady,lag,catch_up --warm-up 15 --seconds 8` |
+|---|---|---|
+| Twinlog, MB/s | 866, 1,975, 2,439 | 2,209, 2,236, 1,624 |
+| Until its first record, ms | 391, 229, 201 | 119, 109, 122 |
+| MirrorMaker's better setting, MB/s | 455, 686, 770 | 677, 775, 705 |
+| `catch_up_ratio` | 1.90, 2.88, 3.17 | 3.26, 2.89, 2.30 |
+| `catch_up_cpu_ratio` | 0.39, 0.26, 0.25 | 0.25, 0.26, 0.28 |
+| `steady_cpu_ratio` | 0.38, 0.54, 0.38 | 0.23, 0.21, 0.22 |
+| `steady_cpu_ratio_batched` | 1.15, 0.84, 1.06 | 0.67, 0.70, 0.66 |
+| `produce_p99_ratio` | 0.63, 1.87, 1.83 | 1.43, 1.23, 1.16 |
+
+No slowdown shows: the medians are 2.88 and 2.89. A small one could hide in this spread, and 0.2.0 was warmer, though both
+had three catch-ups of 1 GB first. The steady rows of 0.1.0 come from cold windows of 1 s, so they measure no gain.
