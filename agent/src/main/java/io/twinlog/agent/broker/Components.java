@@ -5,6 +5,7 @@ import io.twinlog.agent.fence.SuffixAnswers;
 import io.twinlog.agent.fence.UncutPartitions;
 import io.twinlog.agent.follow.Following;
 import io.twinlog.agent.point.RecoveryPoints;
+import io.twinlog.agent.producers.Codecs;
 import io.twinlog.agent.producers.Handover;
 import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.status.StatusService;
@@ -29,6 +30,7 @@ final class Components {
         all.add(new Fence(broker));
         all.add(new SequenceGaps(broker));
         all.add(new Handover(broker));
+        all.add(new Codecs(broker.threads().workers()));
 
         // Mirroring.
         all.add(new UncutPartitions(broker));
