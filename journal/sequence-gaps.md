@@ -95,3 +95,11 @@ before it fetches, and again after it has truncated. With the log's end added, t
 A known producer's gap proves a loss, so the leader need not have seen the election. An unknown producer is mostly one whose state expired
 after an idle day. Delaying those after every change of leader would let a standby's outage fail ordinary sends, so they are delayed only by
 a broker that saw the unclean election. That, and the moment before the standby's followers truncate, are stated limits of P4.
+
+## A stall that is Kafka's own
+
+Ten runs of nothing but unclean elections and failovers tried that cure, and none stored a record twice. In two, a pipeline on transaction
+version 1 aborted the same transaction about 180 times until the drill gave up. The new delay was the first suspect, but it never applies in a
+transaction, and every refusal in the logs was Kafka's. The election had discarded all of the producer's batches of its current epoch in one
+partition. The Java client asks for a new epoch after such an error only if it is not already committing, and the pipeline's sends always failed
+inside its commit. The drill still fails for it, since no allowance can tell it from a stall of ours. That `flush` avoids it is read from the client's code, not tried.
