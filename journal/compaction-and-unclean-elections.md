@@ -22,3 +22,11 @@ likely to die next. Such a copy also could not quarantine the dropped records th
 | The standby does not compact the last hour | Chosen. It costs an hour of uncompacted disk, which the writer must keep free anyway |
 
 A replica that was out of sync for over an hour and is then elected can still cause the copy to be emptied.
+
+## The same for an abort
+
+Seed 8455 of `chaos-small` ended with a key alive on two replicas and deleted on four. The first guess was another fault in the cleaner's map.
+It was the rule above, written for commits only. A tombstone at offset 540 had been aborted, and two replicas had compacted it away. The election
+then discarded the abort's marker, so on the elected replica the producer's next commit took the tombstone in, and the value at 516 went.
+
+A lost abort now spoils a replica too. The log may no longer hold the aborted batch, so the abort index is asked, not the log.

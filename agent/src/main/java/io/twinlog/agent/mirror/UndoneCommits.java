@@ -30,13 +30,20 @@ final class UndoneCommits {
         return new UndoneCommits(log).across(offset);
     }
 
-    /** Whether compaction may have relied on what a truncation drops: on a record, or on the commit of one that stays. */
+    /** Whether compaction may have relied on what a truncation drops: on a record, or on the marker of one that stays. */
     static boolean spoil(UnifiedLog log, long cleanedBelow, long offset) {
         // A replica that was copied from a compacted one has no checkpoint to say so.
         return cleanedBelow > offset
                 || (log.config().compact && Logs.hasHoleFrom(log, offset))
                 || (cleanedBelow > 0
-                        && of(log, offset).stream().anyMatch(undone -> undone.firstOffset() < cleanedBelow));
+                        && (undoesAbort(log, cleanedBelow, offset)
+                                || of(log, offset).stream().anyMatch(undone -> undone.firstOffset() < cleanedBelow)));
+    }
+
+    /** Without its marker, the producer's next commit takes in the records that the other replicas still hold. */
+    private static boolean undoesAbort(UnifiedLog log, long cleanedBelow, long offset) {
+        return log.collectAbortedTransactions(offset, log.logEndOffset()).stream()
+                .anyMatch(abort -> abort.lastOffset() >= offset && abort.firstOffset() < cleanedBelow);
     }
 
     private List<AbortedTransaction> across(long offset) {

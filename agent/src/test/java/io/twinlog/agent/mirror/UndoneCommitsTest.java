@@ -71,6 +71,20 @@ class UndoneCommitsTest {
         assertThat(UndoneCommits.spoil(log, 0, 3)).isFalse();
     }
 
+    @Test
+    void aLostAbortSpoilsALogThatHasCompactedTheAbortedRecords() {
+        write(1, 0);
+        end(1, ControlRecordType.ABORT);
+        write(2, 0);
+        write(3, 0);
+        end(2, ControlRecordType.ABORT);
+        write(3, 1);
+
+        assertThat(UndoneCommits.spoil(log, 3, 4)).isTrue();
+        assertThat(UndoneCommits.spoil(log, 2, 4)).isFalse();
+        assertThat(UndoneCommits.spoil(log, 3, 5)).isFalse();
+    }
+
     private void write(long producer, int sequence) {
         log.appendAsFollower(
                 MemoryRecords.withTransactionalRecords(
