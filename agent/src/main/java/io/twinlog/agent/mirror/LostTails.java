@@ -59,7 +59,10 @@ public final class LostTails implements Component {
         }
         for (TopicDelta topic : delta.topicsDelta().changedTopics().values()) {
             topic.partitionChanges().forEach((index, now) -> {
-                if (isUnclean(now)) {
+                if (now.leader != broker.brokerId()) {
+                    // Only a leader hears that the standby has followed.
+                    electedUncleanly.remove(new TopicPartition(topic.name(), index));
+                } else if (isUnclean(now)) {
                     electedUncleanly.add(new TopicPartition(topic.name(), index));
                 }
             });
