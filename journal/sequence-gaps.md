@@ -94,7 +94,7 @@ before it fetches, and again after it has truncated. With the log's end added, t
 
 A known producer's gap proves a loss, so the leader need not have seen the election. An unknown producer is mostly one whose state expired
 after an idle day. Delaying those after every change of leader would let a standby's outage fail ordinary sends, so they are delayed only by
-a broker that saw the unclean election. That, and the moment before the standby's followers truncate, are stated limits of P4.
+the leader that the unclean election chose. A follower that remembered it would never hear that the standby had followed. That, and the moment before the standby's followers truncate, are stated limits of P4.
 
 ## A stall that is Kafka's own
 
