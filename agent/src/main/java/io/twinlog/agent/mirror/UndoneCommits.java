@@ -42,8 +42,12 @@ final class UndoneCommits {
 
     /** Without its marker, the producer's next commit takes in the records that the other replicas still hold. */
     private static boolean undoesAbort(UnifiedLog log, long cleanedBelow, long offset) {
-        return log.collectAbortedTransactions(offset, log.logEndOffset()).stream()
-                .anyMatch(abort -> abort.lastOffset() >= offset && abort.firstOffset() < cleanedBelow);
+        // Those that end from the offset on and began below the checkpoint. Their class differs between Kafka's
+        // releases.
+        return log.logSegments(offset, Long.MAX_VALUE).stream()
+                .anyMatch(segment -> !segment.collectAbortedTxns(offset, cleanedBelow)
+                        .abortedTransactions()
+                        .isEmpty());
     }
 
     private List<AbortedTransaction> across(long offset) {
