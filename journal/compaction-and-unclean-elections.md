@@ -29,4 +29,5 @@ Seed 8455 of `chaos-small` ended with a key alive on two replicas and deleted on
 It was the rule above, written for commits only. A tombstone at offset 540 had been aborted, and two replicas had compacted it away. The election
 then discarded the abort's marker, so on the elected replica the producer's next commit took the tombstone in, and the value at 516 went.
 
-A lost abort now spoils a replica too. The log may no longer hold the aborted batch, so the abort index is asked, not the log.
+A lost abort now spoils a replica too. The log may no longer hold the aborted batch, so the abort index is asked, not the log. The first version named
+a class that Kafka 4.3 keeps elsewhere, which the check at start refused in `InstallIT`.

@@ -29,6 +29,24 @@ follower or at a compacted topic.
 The first version of `epochs-filed` was wrong too: 1,322 of 1,440 replicas failed it, since the latest epochs are written late by
 design and rebuilt after a crash.
 
+## Rounds of seeds
+
+Each round took new seeds of `chaos-small`, chosen beforehand, on the commit that mended the round before.
+
+| Commit | Plain | Secured | What failed |
+|---|---|---|---|
+| c45907e | 26 of 32 | 2 of 2 | The rejoin's report lacked undone commits (2); a transactional producer was fenced (2); alarms about a compacted record (2) |
+| 659fd43 | 26 of 30 | 8 of 10 | A producer was fenced as its coordinator moved (2); [a deleted key came back](a-cleaner-that-resumes.md); a failover that had succeeded was reported as refused; [duplicates after an unclean election](sequence-gaps.md); a log line of Kafka's |
+| 84a43b1 | 28 of 30 | 6 of 6 | [A lost abort](compaction-and-unclean-elections.md#the-same-for-an-abort) made replicas differ; a follower logged a corrupt record |
+| ad8d3d9 | 30 of 30 | 3 of 3 | |
+
+The last round does not show that no fault is left. Several of those above struck once in 30 to 100 runs, and the corrupt record's cause is still there.
+Most wrong answers needed an unclean election on the writer, so ten runs of nothing else found more than thirty mixed ones.
+
+The refused failover was the command's mistake. The driver's disk was wiped before it had answered, the next driver finished the flip, and the repeated
+order met a cluster that was already the writer. An ID in the order would tell it from a command to the wrong cluster, but needs a change to what is stored.
+The command reads the link's generation before it orders, which needs none.
+
 ## Fifty flips
 
 The first run failed `no-growth` twice over. Neither was a leak.

@@ -49,6 +49,16 @@ a partition, and a standby that lost power whole. All six commands succeeded. Th
 - The rejoin did not report 1,197 lost records and 34 undone commits. They were acknowledged in the writer's last second, and the loss of
   power took them from every replica's page cache. Nothing is left to report them from, so this is now a stated limit.
 
+## The run on one machine
+
+`kestrel-local` ran once, at 3bd1951, with a load average of about 100 on 32 cores and a build beside it. The switchover took 20.9 s. Commits then
+fell from 420 in ten seconds to 3 over a minute, and came back just after the coordinators had timed 137 transactions out. Only about 1,900 of
+the sends in that time waited over 30 s, in 1,475 partitions, so no broker had stopped, and the brokers' logs are nearly empty.
+
+The guess is the load's own process, which may open 20,000 files. It holds 800 stock clients, each with connections to both clusters after a flip, and
+a fenced producer closes its sockets, which would explain the recovery. Nobody counted them, so the next run should. A fault in Twinlog is not ruled out:
+`kestrel-stock` had a commit wait of 61 s on separate machines.
+
 ## Wrong guesses
 
 - That the brokers were short of CPU at full size. Kafka's fetch loops take what CPU there is and batch more when there is less, so 60%
