@@ -27,9 +27,16 @@ public final class Codecs implements Component {
 
     @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
-        if (!started && !view.links().isEmpty()) {
-            started = true;
+        if (!view.links().isEmpty()) {
+            loadOnce();
+        }
+    }
+
+    /** If no worker is free, the next metadata tries again. */
+    void loadOnce() {
+        if (!started) {
             workers.execute(Codecs::load);
+            started = true;
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.apache.kafka.image.MetadataDelta;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +68,11 @@ public final class Protocol implements Component {
     public void beforeMetadata(LinkView previous, LinkView view) {
         leases.metadataChanged();
         driver.metadataChanged();
+    }
+
+    /** Not before the metadata, where a full pool of workers would stop the node. */
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         if (previous.links().isEmpty() && !view.links().isEmpty()) {
             broker.threads().workers().execute(this::prepareCodecs);
         }

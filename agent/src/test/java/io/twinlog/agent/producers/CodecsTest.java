@@ -1,11 +1,14 @@
 package io.twinlog.agent.producers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +26,22 @@ class CodecsTest {
     @Test
     void codecsThatLoadLateNeedIt() throws IOException {
         assertThat(run("late")).doesNotContain("Every codec works").contains("snappy");
+    }
+
+    @Test
+    void aLoadThatFoundNoWorkerIsStartedLaterAndOnce() {
+        AtomicInteger asked = new AtomicInteger();
+        Codecs codecs = new Codecs(task -> {
+            if (asked.incrementAndGet() == 1) {
+                throw new RejectedExecutionException();
+            }
+        });
+
+        assertThatThrownBy(codecs::loadOnce).isInstanceOf(RejectedExecutionException.class);
+        codecs.loadOnce();
+        codecs.loadOnce();
+
+        assertThat(asked).hasValue(2);
     }
 
     private String run(String when) throws IOException {
