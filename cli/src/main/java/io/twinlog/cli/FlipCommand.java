@@ -26,13 +26,12 @@ abstract class FlipCommand extends ClusterCommand {
     protected final void run(Remote cluster) throws InterruptedException {
         long readyNanos = System.nanoTime();
         cluster.greet();
-        FlipStart start = new FlipStart(cluster::insist);
         StartFlip order = order().after(Warmup.millisBefore(readyNanos), (System.nanoTime() - readyNanos) / 1_000_000);
         if (!dryRun) {
             confirmation.ask(question());
         }
         long startNanos = System.nanoTime();
-        Progress progress = start.order(order);
+        Progress progress = new FlipStart(cluster::insist).order(order);
         String told = "";
         FlipReport done;
         while ((done = progress.report()) == null) {

@@ -21,16 +21,18 @@ final class FlipStart {
     }
 
     private final Cluster cluster;
-    private final List<Link> before;
 
-    FlipStart(Cluster cluster) throws InterruptedException {
+    FlipStart(Cluster cluster) {
         this.cluster = cluster;
-        this.before = cluster.insist(new ListLinks()).links();
     }
 
     Progress order(StartFlip order) throws InterruptedException {
+        // Read only now, or a flip that someone else made while this one awaited its confirmation would pass for it.
+        long askedNanos = System.nanoTime();
+        List<Link> before = cluster.insist(new ListLinks()).links();
+        long readMs = (System.nanoTime() - askedNanos) / 1_000_000;
         try {
-            return cluster.insist(order);
+            return cluster.insist(order.after(order.startMs(), order.connectMs() + readMs));
         } catch (Refusal refusal) {
             if (order.dryRun() || order.kind() == Kind.REJOIN) {
                 throw refusal;

@@ -58,23 +58,47 @@ class FlipStartTest {
                 .isSameAs(REFUSAL);
     }
 
+    @Test
+    void anotherOperatorsFlipBeforeTheOrderIsNotTakenForThisOne() {
+        Refusing cluster = new Refusing(link(Phase.FOLLOWING, 3), link(Phase.WRITING, 4));
+        FlipStart start = new FlipStart(cluster);
+        cluster.now = cluster.after;
+
+        assertThatThrownBy(() -> start.order(failover(false))).isSameAs(REFUSAL);
+    }
+
     private static Link link(Phase phase, int generation) {
         return new Link(SPEC, new LinkState(1, phase, generation));
     }
 
     private static Operator.Progress refused(Link before, Link after, boolean dryRun) throws InterruptedException {
-        FlipStart start = new FlipStart(new FlipStart.Cluster() {
-            @Override
-            @SuppressWarnings("unchecked")
-            public <R> R insist(Call<R> call) {
-                if (call instanceof Operator.StartFlip) {
-                    throw REFUSAL;
-                }
-                return call instanceof Operator.ListLinks
-                        ? (R) new Store.Links(List.of(before))
-                        : (R) new Operator.LinkInfo(after, List.of());
+        return new FlipStart(new Refusing(before, after)).order(failover(dryRun));
+    }
+
+    private static Operator.StartFlip failover(boolean dryRun) {
+        return new Operator.StartFlip(null, Kind.FAILOVER, dryRun, 0, false);
+    }
+
+    /** Refuses the order, and is in another state from then on. */
+    private static final class Refusing implements FlipStart.Cluster {
+        Link now;
+        final Link after;
+
+        Refusing(Link before, Link after) {
+            this.now = before;
+            this.after = after;
+        }
+
+        @Override
+        @SuppressWarnings("unchecked")
+        public <R> R insist(Call<R> call) {
+            if (call instanceof Operator.StartFlip) {
+                now = after;
+                throw REFUSAL;
             }
-        });
-        return start.order(new Operator.StartFlip(null, Kind.FAILOVER, dryRun, 0, false));
+            return call instanceof Operator.ListLinks
+                    ? (R) new Store.Links(List.of(now))
+                    : (R) new Operator.LinkInfo(now, List.of());
+        }
     }
 }
