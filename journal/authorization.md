@@ -54,4 +54,19 @@ refused once, on the writer, 5 s after a switchover. That is fatal to a transact
 that the credential was written once, 55 s earlier, and never changed, and other logins to that broker succeeded.
 Twinlog has no hook in Kafka's login. A guess that the JIT miscompiles the password hash found nothing in 20,000 tries.
 That run also fell short of its rate, on a starved machine. The next, with the same build and seed, kept every promise
-and had no refused login; at a load average of 130 to 270 its flips took 5 to 31 s. The cause is not known.
+and had no refused login; at a load average of 130 to 270 its flips took 5 to 31 s.
+
+Kafka 4.4's code and the sync were then read for every way to such a refusal:
+
+| Suspect | Finding |
+|---|---|
+| A broker serves before it has its users | No. It opens its listeners after its first metadata, users included, has been applied |
+| Its cache is cleared by a snapshot or a delta | No. Entries of a concurrent map are replaced one by one, and a snapshot removes only users that it lacks |
+| A broker's metadata was 55 s behind | Not one that had taken part in the switchover: the link's state lies later in the same log |
+| Something shared between logins | Each has its own digest and MAC. Only the credential's bytes are shared, and neither Kafka nor Twinlog changes them |
+| The sync deletes a user and writes it again | It could, from [a stale catalog](topic-and-permission-sync.md), and that is fixed. But it would have left more records in the metadata log |
+| A client dials a standby that lacks its user | It can, for about a poll after the user is made, and the manual now says so. This login was at the writer, 55 s later |
+| The hash is miscomputed while the JIT warms up | 157,487 whole exchanges in 123 fresh JVMs, on six threads with a shared credential: none refused |
+
+So the sync is ruled out, and nothing else of Twinlog's runs before a login ends. Kafka gives one message for any failure of the
+exchange, even an error thrown in its look-up, and that run's logs were not kept. What went wrong in it is still not known.

@@ -27,6 +27,15 @@ then removed from the old one. The first version only checked before the drain. 
 writer's catalog while it catches up, and both sides read through their controllers first, since a stale catalog must
 never make a topic count as absent.
 
+An ordinary poll still trusted the writer's driver, which was wrong too. A broker that has lost its controller takes itself
+for the driver, and a failing region may leave only that broker. The standby then deleted a user whom that broker had
+missed, and the failover made it final. Ignoring catalogs with a lower metadata offset would need the standby to remember
+one across a change of its driver. Instead the writer reads through its controller whenever it has news, so a quiet poll
+costs no more than before. `UsersIT` stages it.
+
+Permissions cross before topics. A broker applies its metadata in order, so a new user used to wait for every new partition
+before it, while clients could already dial that broker.
+
 ## Whose permissions win
 
 Making the standby equal to the writer would delete the standby's own ACLs, and could replace the password that its

@@ -80,8 +80,9 @@ final class LinkSync {
                 permissions.unchanged();
                 return;
             }
-            boolean done = topics.attempt(() -> problems(applyTopics(link, writer)))
-                    & permissions.attempt(() -> accessSync.apply(link, writer.access()));
+            // Users first: clients already dial the standby, and thousands of new partitions take its brokers a while.
+            boolean done = permissions.attempt(() -> applyAccess(link, writer))
+                    & topics.attempt(() -> problems(applyTopics(link, writer)));
             settled = done ? inputs : null;
             settledNanos = System.nanoTime();
         } catch (NoAnswer | Refusal e) {

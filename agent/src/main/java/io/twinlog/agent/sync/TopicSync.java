@@ -96,12 +96,12 @@ public final class TopicSync implements Component {
             }
             List<Suffix> suffixes = orphans.remove(link, plan, call.dryRun());
             if (!call.dryRun()) {
+                sync.applyAccess(link, writer);
                 LinkSync.Outcome outcome = sync.applyTopics(link, writer);
                 if (!outcome.refused().isEmpty()) {
                     throw new Refusal(LinkSync.refusal(outcome)
                             + "; remove the cause there, or exclude the topics from the link.");
                 }
-                sync.applyAccess(link, writer);
             }
             return new Steps.Reconciled(Orphans.partitions(writer.catalog().topics()), suffixes);
         });

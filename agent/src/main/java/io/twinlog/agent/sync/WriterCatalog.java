@@ -25,7 +25,7 @@ final class WriterCatalog {
      * To the writer's driver.
      *
      * @param generation the standby's; an earlier writer's topics are of no use
-     * @param current whether the answer must hold all that is committed, as it must before a topic counts as absent
+     * @param current whether even an unchanged answer must hold all that is committed, as before a topic counts as absent
      * @param known the digest of the offer that the standby has
      * @param inTheClear whether the answer could be overheard, and so must hold no SCRAM keys
      */
@@ -51,8 +51,21 @@ final class WriterCatalog {
         broker.calls().serveOnDriver(ReadCatalog.class, Access.NODE, (call, caller) -> read(call));
     }
 
+    /**
+     * News is only sent from current metadata. A broker that has lost its controller still takes itself for the driver,
+     * and the standby would undo every user, grant and setting that it has missed.
+     */
     private Answer read(ReadCatalog call) {
-        LocalMetadata.Seen seen = call.current() ? metadata.current() : metadata.seen();
+        if (!call.current()) {
+            Answer answer = read(call, metadata.seen());
+            if (answer.offer() == null) {
+                return answer;
+            }
+        }
+        return read(call, metadata.current());
+    }
+
+    private Answer read(ReadCatalog call, LocalMetadata.Seen seen) {
         Link link = seen.view().link(call.link());
         if (link == null || !link.spec().id().equals(call.id())) {
             throw new NoAnswer("the other cluster does not have link " + call.link());
