@@ -3,9 +3,11 @@ package io.twinlog.system.install;
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
+import static io.twinlog.system.install.SecuredPair.TOPIC;
+import static io.twinlog.system.install.SecuredPair.change;
+import static io.twinlog.system.install.SecuredPair.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -14,7 +16,6 @@ import io.twinlog.client.Carrier;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
-import io.twinlog.client.SettingsFile;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Store;
@@ -25,18 +26,15 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.lab.sandbox.Security;
 import io.twinlog.lab.sandbox.User;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -50,7 +48,6 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.resource.ResourceType;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -65,7 +62,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SecurityIT {
-    private static final String TOPIC = "payments";
     private static final String QUARANTINE = "__twinlog_quarantine";
     private static final String ROTATED = "a-second-scram-secret";
     private static final String PLAIN_SECRET = "a-plain-secret";
@@ -94,7 +90,7 @@ class SecurityIT {
     private static Sandbox sandbox;
     private static Security security;
     private static Traffic traffic;
-    private static final List<String> written = new ArrayList<>();
+    private static SecuredPair pair;
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
@@ -108,6 +104,7 @@ class SecurityIT {
         sandbox = Sandbox.up(dir, options);
         security = sandbox.security();
         traffic = new Traffic(sandbox);
+        pair = new SecuredPair(sandbox);
     }
 
     @AfterAll
@@ -127,7 +124,7 @@ class SecurityIT {
         }
         sandbox.link();
         traffic.create(sandbox.east().direct(), TOPIC);
-        mirrors(EAST, "first");
+        pair.mirrors(EAST, "first");
         eventually(
                 () -> assertThat(sandbox.twinlog(WEST, "check").path("problems").findValuesAsText("code"))
                         .isEmpty());
@@ -172,7 +169,7 @@ class SecurityIT {
     void onlyAClustersOwnNodesReachItsController() {
         Endpoint controller = Endpoint.parse(sandbox.west().controllers().get(0).address(Node.CONTROLLER));
         for (String key : List.of(WEST, EAST)) {
-            Map<String, String> settings = certificateLogin("", key);
+            Map<String, String> settings = pair.certificateLogin("", key);
             try (Connections connections = new Connections(Dialer.of(() -> settings))) {
                 Envelope read = Envelope.of(new Store.ReadLinks(), Duration.ofSeconds(30), null);
                 if (key.equals(WEST)) {
@@ -195,14 +192,14 @@ class SecurityIT {
                     .get();
         }
         // Open connections end when they next have to log in.
-        changeNodeSettings(WEST, security.login("peer.", "twinlog", "x\" " + MISQUOTED + " \""));
+        pair.changeNodeSettings(WEST, security.login("peer.", "twinlog", "x\" " + MISQUOTED + " \""));
         eventually(() -> assertThat(sandbox.run(WEST, "status").stdout()).contains("sasl.jaas.config"));
         assertThat(sandbox.run(WEST, "status").stdout()).doesNotContain(MISQUOTED);
 
-        changeNodeSettings(WEST, security.login("peer.", "twinlog", ROTATED));
-        mirrors(EAST, "with a new password");
+        pair.changeNodeSettings(WEST, security.login("peer.", "twinlog", ROTATED));
+        pair.mirrors(EAST, "with a new password");
 
-        changeNodeSettings(
+        pair.changeNodeSettings(
                 EAST,
                 Map.of(
                         "peer.sasl.mechanism",
@@ -216,7 +213,7 @@ class SecurityIT {
         }
         sandbox.awaitPromotable(WEST);
         sandbox.twinlog(WEST, "switchover");
-        mirrors(WEST, "with PLAIN");
+        pair.mirrors(WEST, "with PLAIN");
     }
 
     @Test
@@ -233,7 +230,8 @@ class SecurityIT {
                         sandbox.run(EAST, "check").json().path("problems").findValuesAsText("code"))
                 .anyMatch(code -> code.contains("witness")));
 
-        List.of(EAST, WEST).forEach(side -> changeNodeSettings(side, certificates.presenting("witness.", "brokers2")));
+        List.of(EAST, WEST)
+                .forEach(side -> pair.changeNodeSettings(side, certificates.presenting("witness.", "brokers2")));
         eventually(() -> assertThat(
                         sandbox.run(EAST, "check").json().path("problems").findValuesAsText("code"))
                 .noneMatch(code -> code.contains("witness")));
@@ -245,7 +243,7 @@ class SecurityIT {
     void lostRecordsAreOnlyForThoseWhoMayReadTheirTopic() throws Exception {
         sandbox.cut(EAST, WEST);
         sandbox.cut(WEST, EAST);
-        write(WEST, "lost");
+        pair.write(WEST, "lost");
         sandbox.isolate(WEST);
         Path monitor = security.settingsFile(User.MONITOR);
         assertThat(sandbox.runAs(monitor, EAST, "failover").stdout()).contains("User:monitor may not do this");
@@ -265,7 +263,7 @@ class SecurityIT {
         eventually(() -> assertThat(sandbox.runAs(monitor, WEST, "quarantine", "export")
                         .orThrow()
                         .stdout())
-                .contains("\"offset\":" + written.size()));
+                .contains("\"offset\":" + pair.written.size()));
 
         String[] replay = {
             "quarantine", "replay", "--all", "--writer", sandbox.east().direct()
@@ -274,8 +272,8 @@ class SecurityIT {
                 .toArray(String[]::new);
         assertThat(sandbox.run(WEST, asMonitor).stdout()).contains("authorization failed");
         sandbox.twinlog(WEST, replay);
-        written.add("lost");
-        mirrors(EAST, "after the failover");
+        pair.written.add("lost");
+        pair.mirrors(EAST, "after the failover");
         assertThat(sandbox.twinlog(EAST, "verify").path("identical").asBoolean())
                 .isTrue();
         for (String side : List.of(EAST, WEST)) {
@@ -328,109 +326,5 @@ class SecurityIT {
             String text = Files.readString(file, StandardCharsets.ISO_8859_1);
             assertThat(secrets).as(file.toString()).noneMatch(text::contains);
         }
-    }
-
-    @Test
-    @Order(9)
-    void clustersKnowEachOtherByCertificatesThatRotate() throws Exception {
-        // The class's folder, since a method's would be deleted, with the pid files, before the sandbox is closed.
-        Path dir = sandbox.dir().resolve("second");
-        sandbox.close();
-        String protocols = "CONTROLLER:SSL,INTERNAL:SSL,DIRECT:SASL_SSL,CLIENTS:SASL_SSL,PEER:SSL";
-        SandboxOptions options = new SandboxOptions()
-                .secured()
-                .withoutLink()
-                .brokers(1)
-                .combined()
-                .setting("listener.security.protocol.map", protocols)
-                .setting("listener.name.peer.ssl.principal.mapping.rules", "RULE:^CN=peer[12]$/twinlog/");
-        sandbox = Sandbox.up(dir, options);
-        security = sandbox.security();
-        traffic = new Traffic(sandbox);
-        written.clear();
-        Stream.of("peer1", "peer2").parallel().forEach(security.certificates()::generate);
-
-        usePeerCertificate("peer1");
-        sandbox.link();
-        try (Admin application =
-                Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
-            application
-                    .createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1)))
-                    .all()
-                    .get();
-        }
-        mirrors(EAST, "first certificate");
-
-        usePeerCertificate("peer2");
-        // Open connections outlive a certificate, so one end drops them.
-        sandbox.stop(EAST);
-        sandbox.start(EAST);
-        mirrors(EAST, "second certificate");
-        sandbox.awaitPromotable(WEST);
-        sandbox.twinlog(WEST, "switchover");
-        mirrors(WEST, "after the switchover");
-    }
-
-    /** Both clusters present this key to each other, and their listeners for each other trust no other. */
-    private static void usePeerCertificate(String key) throws Exception {
-        security.certificates().trust(key, key);
-        for (String side : List.of(EAST, WEST)) {
-            String broker =
-                    String.valueOf(sandbox.cluster(side).brokers().get(0).id());
-            var trust = security.certificates().trusting("listener.name.peer.", key).entrySet().stream()
-                    .filter(setting -> setting.getKey().endsWith("location"))
-                    .map(setting -> new AlterConfigOp(
-                            new ConfigEntry(setting.getKey(), setting.getValue()), AlterConfigOp.OpType.SET))
-                    .toList();
-            try (Admin admin = security.superUser(sandbox.cluster(side))) {
-                admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.BROKER, broker), trust))
-                        .all()
-                        .get();
-            }
-            changeNodeSettings(side, certificateLogin("peer.", key));
-        }
-    }
-
-    private static Map<String, String> certificateLogin(String prefix, String key) {
-        Map<String, String> settings = new HashMap<>(security.certificates().presenting(prefix, key));
-        settings.putAll(security.certificates().trusting(prefix, Security.CLUSTERS));
-        settings.put(prefix + "security.protocol", "SSL");
-        return settings;
-    }
-
-    private static void mirrors(String writer, String value) throws Exception {
-        write(writer, value);
-        written.add(value);
-        String standby = sandbox.cluster(Sandbox.other(writer)).direct();
-        eventually(() -> assertThat(traffic.values(standby, TOPIC)).isEqualTo(written));
-    }
-
-    private static void write(String writer, String value) throws Exception {
-        try (var producer = traffic.producer(sandbox.cluster(writer).clients(), Map.of())) {
-            producer.send(new ProducerRecord<>(TOPIC, value)).get();
-        }
-    }
-
-    private static void changeNodeSettings(String cluster, Map<String, String> changes) {
-        sandbox.cluster(cluster).brokers().forEach(node -> change(Path.of(node.dir(), "twinlog.properties"), changes));
-    }
-
-    private static void change(Path file, Map<String, String> changes) {
-        Properties settings = new Properties();
-        settings.putAll(SettingsFile.read(file));
-        settings.putAll(changes);
-        Path draft = Path.of(file + ".new");
-        try {
-            try (Writer out = Files.newBufferedWriter(draft)) {
-                settings.store(out, null);
-            }
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new AssertionError(e);
-        }
-    }
-
-    private static void eventually(ThrowingRunnable assertion) {
-        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(assertion);
     }
 }
