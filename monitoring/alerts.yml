@@ -1,9 +1,10 @@
 # Prometheus alerting rules. They expect one Prometheus to scrape both clusters, and link names to be unique in it.
+# No alert has an instance: both clusters report most figures, and they move with the driver, which would restart the wait.
 groups:
   - name: twinlog
     rules:
       - alert: TwinlogNotReady
-        expr: twinlog_link_blocking_problems > 0
+        expr: max by (link) (twinlog_link_blocking_problems) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -17,7 +18,7 @@ groups:
           summary: "No cluster that reports is the writer of link {{ $labels.link }}."
           description: "If the writer's region is dead, run 'twinlog failover' on the standby."
       - alert: TwinlogNoLease
-        expr: twinlog_problem{code="no-lease"} == 1
+        expr: max by (link) (twinlog_problem{code="no-lease"}) == 1
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -28,59 +29,59 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "A cluster of link {{ $labels.link }} reports no metrics."
+          summary: "{{ with $labels.link }}A cluster of link {{ . }} reports no{{ else }}No cluster reports any{{ end }} metrics."
           description: "Check that both clusters are up, and that every broker is scraped."
       - alert: TwinlogPeerSilent
-        expr: twinlog_sync_failing{kind="peer"} == 1
+        expr: max by (link) (twinlog_sync_failing{kind="peer"}) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The clusters of link {{ $labels.link }} do not reach each other."
           description: "Check the other cluster and the line between the two."
       - alert: TwinlogWitnessSilent
-        expr: twinlog_sync_failing{kind="witness"} == 1
+        expr: max by (link, job) (twinlog_sync_failing{kind="witness"}) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The witness of link {{ $labels.link }} does not answer."
+          summary: "The witness of link {{ $labels.link }} does not answer {{ $labels.job }}."
           description: "Start it. A failover needs it."
       - alert: TwinlogLagging
-        expr: twinlog_link_max_lag_seconds > 10
+        expr: max by (link) (twinlog_link_max_lag_seconds) > 10
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A partition of link {{ $labels.link }} is {{ $value | humanizeDuration }} behind."
           description: "'twinlog status' lists the worst partitions first."
       - alert: TwinlogLagUnknown
-        expr: twinlog_link_unknown_lag_partitions > 0
+        expr: max by (link) (twinlog_link_unknown_lag_partitions) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The lag of {{ $value }} partitions of link {{ $labels.link }} is not known."
           description: "'twinlog status' names them."
       - alert: TwinlogRecoveryPointOld
-        expr: twinlog_link_recovery_point_age_seconds > 10
+        expr: max by (link) (twinlog_link_recovery_point_age_seconds) > 10
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "The recovery point of link {{ $labels.link }} is {{ $value | humanizeDuration }} old."
           description: "A failover would drop the transactions since. Look for an offline or slow partition."
       - alert: TwinlogSyncStale
-        expr: twinlog_sync_success_age_seconds > 120
+        expr: max by (link, kind) (twinlog_sync_success_age_seconds) > 120
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "The sync of {{ $labels.kind }} on link {{ $labels.link }} last succeeded {{ $value | humanizeDuration }} ago."
           description: "'twinlog status' shows its last error."
       - alert: TwinlogPaused
-        expr: twinlog_link_paused == 1
+        expr: max by (link) (twinlog_link_paused) == 1
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "Link {{ $labels.link }} has been paused for an hour."
           description: "Run 'twinlog link resume'."
       - alert: TwinlogProblem
-        expr: twinlog_problem == 1
+        expr: max by (link, code) (twinlog_problem) == 1
         for: 30m
         labels: {severity: warning}
         annotations:

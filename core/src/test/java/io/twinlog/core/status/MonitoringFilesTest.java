@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,22 @@ class MonitoringFilesTest {
                     .toList();
             assertThat(used).as(file).isNotEmpty().isSubsetOf(rules().keySet());
         }
+    }
+
+    /** The cases themselves are run by promtool, in .ci/run. */
+    @Test
+    void everyAlertHasACaseInWhichItFires() throws IOException {
+        assertThat(names("alerts-test.yml", "- alertname: (\\w+)\\s+eval_time: \\w+\\s+exp_alerts:"))
+                .isNotEmpty()
+                .isEqualTo(names("alerts.yml", "- alert: (\\w+)"));
+    }
+
+    private static Set<String> names(String file, String pattern) throws IOException {
+        return Pattern.compile(pattern)
+                .matcher(Files.readString(ROOT.resolve("monitoring").resolve(file)))
+                .results()
+                .map(match -> match.group(1))
+                .collect(Collectors.toSet());
     }
 
     private static Map<String, String> rules() throws IOException {
