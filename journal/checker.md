@@ -66,8 +66,26 @@ considered and not built: at Kestrel's 33 records a second a partition, a poll b
 - Two figures were wrong at first. The write gap took in an idle partition's silence before the probes began (27.8 s), and
   lag took in the time in which there was no standby.
 
+## Allowances that were narrowed
+
+| Was excused | Now | Why |
+|---|---|---|
+| Any member's re-read within 60 s of a fault | Only after 30 s without a commit; for classic members also until their first commit 10 s after the trouble | With no allowance, two `chaos-small` runs had 310 re-reads. 291 were by classic members, which mostly rebalanced by themselves ("cached metadata has changed"). The other 19 began inside a tear |
+| Any difference between compacted replicas but their epochs | Only what compaction can remove | Each replica's files give its last committed values without a reader |
+| A hang at an offset whose record was cleaned away | Never | That replica had compacted by a marker that it then lost. It is the fault of [the lost abort](compaction-and-unclean-elections.md#the-same-for-an-abort), which the allowance had hidden |
+| Any skip inside a tear | Without transactions, only of offsets that the group had read before | Nothing else moves a position there. Markers and aborted records do, unseen |
+| A record at another offset, if it was in flight at an election | Only if its acknowledgement was discarded | The elected leader's own answer must be true |
+| An authorizer that is not ready, in any run with a fault | Only between a controller's start and its ACLs' load | The log shows both |
+
+Without the first allowance the drill also showed session timers that outlived a switchover and removed mirrored members 45 s later.
+
+A follower's corrupt record of size 0 is Kafka's own where a former leader truncates as a follower: `FileRecords` hands the socket the
+file's pages and shortens the file in place, and the fetcher logs the error and asks again. The allowance needs that truncation in the
+former leader's log. A truncation that the agent makes as leader, at a cut or a rejoin, excuses nothing.
+
 ## What it cannot see
 
 A follower that differs from its leader for a while and agrees again by the end. Two writers that overlap for less than the
-100 ms between direct writes. What an unclean election excuses, which [tears.md](tears.md) narrows. How much a failover loses, as
-long as it reports it and no reader of the standby had seen it.
+100 ms between direct writes. What an unclean election excuses, which [tears.md](tears.md) narrows. What a failover loses of the last
+15 s before the trouble, as long as it reports it and no reader of the standby had seen it. A classic member that the product made
+rejoin during a fault.

@@ -65,7 +65,7 @@ public final class Checker {
                 .forEach(failure -> findings.add(
                         Rule.NO_FATAL_ERROR,
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
-        NodeLogs logs = new NodeLogs(timeline.faults().stream().map(Fault::what).toList());
+        NodeLogs logs = new NodeLogs(timeline.faults().stream().map(Fault::what).toList(), nodeLogs);
         for (Path log : nodeLogs) {
             logs.unexplainedErrors(log).forEach(error -> findings.add(Rule.NO_UNEXPLAINED_ERROR, error));
         }

@@ -81,7 +81,7 @@ record CopyCheck(Evidence evidence) implements Check {
         for (Read read : reads) {
             if (expected.holds(read)
                     || partition.tears.discarded(read)
-                    || partition.cleaned(read.offset())
+                    || (partition.cleaned(read.offset()) && !partition.surelyLost(read))
                     || partition.afterFinalReading(read.offset(), read.atUs())) {
                 continue;
             }

@@ -4,18 +4,24 @@ import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** P1 and P6: tests the reported cuts, suffixes and quarantine against what clients saw. */
 record CutCheck(Evidence evidence) implements Check {
+    /** After this long, the product's own check calls a recovery point stalled. */
+    private static final long STALL_US = 10 * Clock.SECOND_US;
+
     @Override
     public void examine(PartitionHistory partition) {
         for (Site site : Site.values()) {
@@ -38,6 +44,7 @@ record CutCheck(Evidence evidence) implements Check {
                         flip.describe() + " dropped " + dropped + ", although no transaction writes here");
             }
             if (flip.failover()) {
+                requireRecent(partition, flip, cut);
                 evidence.excuses().rejoinAfter(flip).ifPresent(rejoin -> requireSaved(partition, flip, cut, rejoin));
             }
         }
@@ -78,6 +85,21 @@ record CutCheck(Evidence evidence) implements Check {
         }
     }
 
+    /** A mirror that has stalled in one partition keeps every promise, as long as the failover reports what that costs. */
+    private void requireRecent(PartitionHistory partition, Flip flip, long cut) {
+        long sinceUs = evidence.excuses().reignStartUs(flip);
+        long untilUs = evidence.excuses().mirroredUntilUs(flip) - STALL_US;
+        partition.sent.values().stream()
+                .filter(sent -> sent.acknowledged() && sent.offset() >= cut && sent.doneUs() < untilUs)
+                .filter(sent -> sent.doneUs() > sinceUs && !partition.tears.discarded(sent))
+                .filter(sent -> partition.cutOff(sent).filter(flip::equals).isPresent())
+                .findFirst()
+                .ifPresent(sent -> partition.report(
+                        Rule.LOSS_BOUNDED,
+                        describe(sent) + " was lost at " + flip.describe()
+                                + ", although it had had 15 s without trouble to cross"));
+    }
+
     private void requireSaved(PartitionHistory partition, Flip flip, long cut, Rejoin rejoin) {
         Suffix suffix = rejoin.suffixes().getOrDefault(partition.number, new Suffix(cut, cut));
         Suffix dropped = dropped(partition, flip, cut);
@@ -87,6 +109,7 @@ record CutCheck(Evidence evidence) implements Check {
         }
         Set<Place> savedByOld = exported(partition, flip.from());
         Set<Place> savedByNew = exported(partition, flip.to());
+        Set<Place> acknowledged = new HashSet<>();
         for (Sent sent : partition.sent.values()) {
             if (!sent.acknowledged()
                     || partition.log.holds(sent)
@@ -98,6 +121,7 @@ record CutCheck(Evidence evidence) implements Check {
                 continue;
             }
             Place place = new Place(sent.offset(), sent.id());
+            acknowledged.add(place);
             if (!suffix.contains(sent.offset())) {
                 partition.report(Rule.SUFFIX_REPORTED, describe(sent) + " was lost, but " + reported);
             } else if (!savedByOld.contains(place)) {
@@ -111,6 +135,29 @@ record CutCheck(Evidence evidence) implements Check {
                         describe(sent) + " was cut off and is not in the export of " + flip.to());
             }
         }
+        servedPastCut(partition, flip, cut, rejoin)
+                .filter(read -> !acknowledged.contains(Place.of(read)))
+                .forEach(read -> {
+                    if (!suffix.contains(read.offset())) {
+                        partition.report(Rule.SUFFIX_REPORTED, describe(read) + ", but " + reported);
+                    } else if (!savedByOld.contains(Place.of(read))) {
+                        partition.report(
+                                Rule.SUFFIX_QUARANTINED,
+                                describe(read) + ", which was lost and is not in the export of " + flip.from());
+                    }
+                });
+    }
+
+    /** What the old writer served from the cut on is in its suffix, whatever its producer was told. */
+    private Stream<Read> servedPastCut(PartitionHistory partition, Flip flip, long cut, Rejoin rejoin) {
+        long sinceUs = evidence.excuses().reignStartUs(flip);
+        return partition.readsOf(Role.WATCHER.at(flip.from())).stream()
+                .filter(read -> read.offset() >= cut && read.atUs() > sinceUs && read.atUs() < rejoin.startUs())
+                .filter(read -> partition
+                        .sendOf(read)
+                        .filter(sent -> sent.sentUs() < flip.endUs())
+                        .isPresent())
+                .filter(read -> !partition.tears.overwritten(read, rejoin.startUs()));
     }
 
     /** What a standby had served and then dropped, to follow the writer's unclean election, may have been the last copy. */
@@ -127,7 +174,7 @@ record CutCheck(Evidence evidence) implements Check {
                         .sendOf(read)
                         .filter(sent -> sent.offset() == read.offset() && partition.tears.discarded(sent))
                         .isPresent())
-                .filter(read -> !saved.contains(new Place(read.offset(), read.id())))
+                .filter(read -> !saved.contains(Place.of(read)))
                 .forEach(read -> partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(read) + ", which an unclean election discarded, but it is not in the export of "
@@ -146,17 +193,25 @@ record CutCheck(Evidence evidence) implements Check {
                 : dropped;
     }
 
+    /** Whether this is the last that the new writer served at its offset. */
     private static boolean crossed(PartitionHistory partition, Flip flip, Sent sent, long cut) {
         return sent.offset() < cut
                 && partition.readsOf(Role.WATCHER.at(flip.to())).stream()
-                        .anyMatch(read -> read.id() == sent.id() && read.offset() == sent.offset());
+                        .filter(read -> read.offset() == sent.offset())
+                        .reduce((earlier, later) -> later)
+                        .filter(read -> read.id() == sent.id())
+                        .isPresent();
     }
 
-    private record Place(long offset, long id) {}
+    private record Place(long offset, long id) {
+        static Place of(Read read) {
+            return new Place(read.offset(), read.id());
+        }
+    }
 
     private static Set<Place> exported(PartitionHistory partition, Site site) {
         return partition.readsOf(Role.QUARANTINE.at(site)).stream()
-                .map(read -> new Place(read.offset(), read.id()))
+                .map(Place::of)
                 .collect(Collectors.toSet());
     }
 

@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 
 import io.twinlog.lab.drill.plan.Site;
+import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Timeline;
@@ -95,6 +96,17 @@ final class Excuses {
                         timeline.faults().stream().map(f -> new Span(f.startUs(), f.endUs())),
                         timeline.flips().stream().filter(Flip::failover).map(f -> new Span(f.startUs(), f.endUs())))
                 .anyMatch(span -> span.overlaps(atUs - SESSION_US, atUs));
+    }
+
+    /** Whether a client may have waited in vain for a broker between these times. A frozen region stays in its lists. */
+    boolean brokersSilent(long fromUs, long untilUs) {
+        return Stream.concat(
+                        timeline.faults().stream().map(f -> new Span(f.startUs(), f.endUs())),
+                        timeline.flips().stream()
+                                .filter(Flip::failover)
+                                .map(f -> new Span(
+                                        f.startUs(), f.step() == Step.FAILOVER_SILENT ? rejoinedUs(f) : f.endUs())))
+                .anyMatch(span -> span.overlaps(fromUs - BUFFERED_US, untilUs));
     }
 
     boolean calm(long fromUs, long untilUs) {

@@ -3,7 +3,6 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 
 import io.twinlog.lab.drill.plan.Client;
-import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Read;
@@ -16,10 +15,12 @@ import java.util.Map;
 /** P3: each group reads every surviving record, in order, and none again once it has committed. */
 final class GroupCheck implements Check {
     private final Evidence evidence;
+    private final Places places;
     private final Map<Integer, List<Client>> groupsOfPartition = new HashMap<>();
 
     GroupCheck(Evidence evidence) {
         this.evidence = evidence;
+        this.places = new Places(evidence);
         for (Client group : evidence.layout().groups()) {
             evidence.layout()
                     .partitionsOf(group)
@@ -33,27 +34,41 @@ final class GroupCheck implements Check {
     public void examine(PartitionHistory partition) {
         for (Client group : groupsOfPartition.getOrDefault(partition.number, List.of())) {
             follow(partition, group);
+            places.noteCommits(partition, group);
         }
+    }
+
+    @Override
+    public void conclude() {
+        places.conclude();
     }
 
     private void follow(PartitionHistory partition, Client group) {
         List<Read> expected = partition.visible.records();
         int next = 0;
         long previousOffset = -1;
+        long previousUs = 0;
+        // Markers and aborted records move a position unseen.
+        long reached = partition.transactional ? Long.MAX_VALUE : -1;
         for (Read read : partition.readsOf(group)) {
             if (partition.visible.holds(read)) {
                 int index = partition.visible.indexFrom(read.offset());
                 if (index > next) {
-                    explainSkip(partition, read, expected.subList(next, index));
+                    explainSkip(partition, read, expected.subList(next, index), reached);
                 } else if (index < next && read.offset() <= previousOffset) {
                     requireUncommitted(partition, read);
-                    requireCause(partition, read);
+                    places.wentBack(partition, read, previousUs);
                 }
                 next = Math.max(next, index + 1);
+            } else if (partition.tears.discarded(read)) {
+                reached = Math.max(reached, read.offset());
             }
             previousOffset = read.offset();
+            previousUs = read.atUs();
         }
-        while (next < expected.size() && committedPast(partition, group, expected.get(next))) {
+        while (next < expected.size()
+                && expected.get(next).offset() <= reached
+                && committedPast(partition, group, expected.get(next))) {
             next++;
         }
         if (next < expected.size() && partition.due(expected.get(next))) {
@@ -77,12 +92,14 @@ final class GroupCheck implements Check {
                         .isPresent();
     }
 
-    private void explainSkip(PartitionHistory partition, Read read, List<Read> passed) {
+    /** @param reached the last offset that the group may have read in a discarded history */
+    private void explainSkip(PartitionHistory partition, Read read, List<Read> passed, long reached) {
         List<Read> skipped = passed.stream()
                 .filter(record -> !partition.torn(record.transaction())
                         && partition
                                 .sendOf(record)
-                                .filter(sent -> partition.tears.reused(sent, record.offset()))
+                                .filter(sent ->
+                                        record.offset() <= reached && partition.tears.reused(sent, record.offset()))
                                 .isEmpty())
                 .toList();
         if (skipped.isEmpty()) {
@@ -116,17 +133,6 @@ final class GroupCheck implements Check {
                         && reset.offset() >= commit.offset()
                         && reset.atUs() > commit.sentUs()
                         && reset.atUs() < read.atUs());
-    }
-
-    /** A switchover by itself leaves a running member its partitions, and its place in them. */
-    private void requireCause(PartitionHistory partition, Read read) {
-        Client group = read.reader();
-        if (group.role() == Role.GROUP
-                && group.groupStyle() != Client.GroupStyle.RESUMING
-                && !evidence.excuses().troubled(read.atUs())) {
-            partition.report(
-                    Rule.MEMBERS_KEEP_PLACE, describe(read) + " again, with no fault or failover in the minute before");
-        }
     }
 
     /** The group went back: it may go no further than its last commit that must have been kept. */

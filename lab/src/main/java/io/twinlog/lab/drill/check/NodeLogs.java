@@ -22,6 +22,10 @@ final class NodeLogs {
     /** An entry names its logger, and then the frames of its exception. */
     private static final Pattern ORIGIN = Pattern.compile("\\((\\w+\\.)+\\w+\\)| at [\\w.$/]+\\(");
 
+    /** A controller that has just started gets one of the drill's own requests before it has loaded its ACLs. The drill retries. */
+    private static final Pattern TOO_EARLY =
+            Pattern.compile("ControllerApis.*apiKey=ELECT_LEADERS.*AuthorizerNotReadyException");
+
     private static final String AFTER = "after: ";
     private static final int LONGEST_ENTRY = 20_000;
     private static final int LONGEST_EXCERPT = 500;
@@ -29,9 +33,16 @@ final class NodeLogs {
     /** What stock Kafka logs as an error when other nodes or clients die or come back. */
     private final List<Pattern> stock;
 
-    /** @param faults those that the drill caused, since some errors are explained only by one kind */
-    NodeLogs(List<String> faults) {
+    private final ZeroedAnswers zeroedAnswers;
+
+    /**
+     * @param faults those that the drill caused, since some errors are explained only by one kind
+     * @param logs of all nodes, since one error is explained only by what another node did
+     */
+    NodeLogs(List<String> faults, List<Path> logs) {
         stock = patterns(faults);
+        zeroedAnswers =
+                new ZeroedAnswers(faults.stream().anyMatch(fault -> fault.contains("pause ")) ? logs : List.of());
     }
 
     private static List<Pattern> patterns(List<String> faults) {
@@ -60,12 +71,15 @@ final class NodeLogs {
     List<String> unexplainedErrors(Path log) throws IOException {
         Map<String, String> kinds = new LinkedHashMap<>();
         StringBuilder entry = new StringBuilder();
+        boolean loadingAcls = false;
         try (BufferedReader in = Files.newBufferedReader(log, StandardCharsets.ISO_8859_1)) {
             for (String line = in.readLine(); line != null; line = in.readLine()) {
                 boolean uncaught = line.startsWith("Exception in thread");
                 if (uncaught || ENTRY.matcher(line).find()) {
-                    judge(log, entry.toString(), kinds);
+                    judge(log, entry.toString(), loadingAcls, kinds);
                     entry.setLength(0);
+                    loadingAcls = line.contains("] Starting controller")
+                            || (loadingAcls && !line.contains("Completed initial ACL load"));
                     if (uncaught || ERROR.matcher(line).find()) {
                         entry.append(line);
                     }
@@ -74,22 +88,24 @@ final class NodeLogs {
                 }
             }
         }
-        judge(log, entry.toString(), kinds);
+        judge(log, entry.toString(), loadingAcls, kinds);
         return List.copyOf(kinds.values());
     }
 
     /** Stock Kafka explains nothing that Twinlog logged or threw, however alike the words. */
-    private boolean explained(String entry) {
+    private boolean explained(String entry, boolean loadingAcls) {
         return ORIGIN.matcher(entry)
                         .results()
                         .limit(2)
                         .noneMatch(origin ->
                                 origin.group().toLowerCase(Locale.ROOT).contains("twinlog"))
-                && stock.stream().anyMatch(known -> known.matcher(entry).find());
+                && (stock.stream().anyMatch(known -> known.matcher(entry).find())
+                        || (loadingAcls && TOO_EARLY.matcher(entry).find())
+                        || zeroedAnswers.explain(entry));
     }
 
-    private void judge(Path log, String entry, Map<String, String> kinds) {
-        if (!entry.isEmpty() && !explained(entry)) {
+    private void judge(Path log, String entry, boolean loadingAcls, Map<String, String> kinds) {
+        if (!entry.isEmpty() && !explained(entry, loadingAcls)) {
             String excerpt = entry.substring(0, Math.min(entry.length(), LONGEST_EXCERPT));
             String kind = excerpt.replaceAll("\\d+", "");
             kinds.putIfAbsent(kind.substring(0, Math.min(kind.length(), 100)), log + ": " + excerpt);

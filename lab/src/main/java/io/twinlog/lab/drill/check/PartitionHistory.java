@@ -10,6 +10,7 @@ import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Keyed;
 import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.record.Event.OutOfRange;
+import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
@@ -83,8 +84,8 @@ final class PartitionHistory {
         this.log = finalLog(writer, false);
         this.visible = transactional ? finalLog(writer, true) : log;
         this.hangsFrom = Optional.ofNullable(stops.get(finalReader(writer, true)))
-                .flatMap(stop -> log.at(stop.position()).or(() -> cleanedAway(writer, stop.position())))
-                .filter(first -> torn(first.transaction()))
+                .flatMap(stop -> log.at(stop.position()))
+                .filter(first -> torn(first.transaction()) && !endedByNext(first))
                 // A cut aborts all that is open.
                 .filter(first -> evidence.timeline().flips().stream()
                         .allMatch(flip -> Excuses.pastCut(flip, number, first.offset())))
@@ -96,12 +97,18 @@ final class PartitionHistory {
                 .forEach(behindHang::add);
     }
 
-    /** What the writer last served at an offset. Its cleaner may remove an aborted record before an election discards the marker. */
-    private Optional<Read> cleanedAway(Site writer, long offset) {
-        return readsOf(Role.WATCHER.at(writer)).stream()
-                .filter(read -> read.offset() == offset)
-                .reduce((earlier, later) -> later)
-                .filter(read -> compacted && !tears.discarded(read));
+    /** Whether the producer went on to end another transaction here, whose marker ends this one too. */
+    private boolean endedByNext(Read first) {
+        return log
+                .records()
+                .subList(log.indexFrom(first.offset()), log.records().size())
+                .stream()
+                .filter(later -> Client.ownerOf(later.id()).equals(Client.ownerOf(first.id())))
+                .flatMap(later -> Stream.ofNullable(evidence.ended().get(later.transaction())))
+                .anyMatch(end -> end.outcome() == Outcome.COMMITTED
+                        && !tears.torn(end)
+                        && tears.lowest(end.beganUs(), Long.MAX_VALUE).isEmpty()
+                        && end.doneUs() <= evidence.timeline().endUs());
     }
 
     /** Where retention is short nothing is left to scan, and the watchers' records stand in. */
@@ -188,6 +195,17 @@ final class PartitionHistory {
     /** Whether the final log's lack of anything at this offset proves nothing. */
     boolean cleaned(long offset) {
         return expired(offset) || (compacted && log.at(offset).isEmpty());
+    }
+
+    /** Whether this was acknowledged at or past a later failover's cut, so that no cleaner is needed to explain its absence. */
+    boolean surelyLost(Read read) {
+        return sendOf(read)
+                .filter(record -> record.acknowledged() && record.offset() == read.offset())
+                .filter(record -> cutOff(record)
+                        .filter(flip ->
+                                record.doneUs() < flip.startUs() && Excuses.pastCut(flip, number, record.offset()))
+                        .isPresent())
+                .isPresent();
     }
 
     /** Whether an unclean election tore this transaction here, or left one open that hides it. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,14 +28,20 @@ import org.apache.kafka.common.utils.Utils;
 /** One replica's batches, from the segment files of a broker that is not running. */
 public final class ReplicaLog implements AutoCloseable {
     final Path folder;
-    private final List<FileRecords> segments = new ArrayList<>();
-    private final List<RecordBatch> batches = new ArrayList<>();
+    final List<RecordBatch> batches = new ArrayList<>();
 
-    private ReplicaLog(Path folder) {
+    /** The broker was killed while its cleaner replaced segments, so some are missing until it starts again. */
+    final boolean midSwap;
+
+    private final List<FileRecords> segments = new ArrayList<>();
+
+    ReplicaLog(Path folder) {
         this.folder = folder;
-        try (Stream<Path> files = Files.list(folder)) {
+        try (Stream<Path> listing = Files.list(folder)) {
+            List<Path> files = listing.sorted().toList();
+            midSwap = files.stream().anyMatch(f -> f.toString().endsWith(".swap"));
             for (Path file :
-                    files.filter(f -> f.toString().endsWith(".log")).sorted().toList()) {
+                    files.stream().filter(f -> f.toString().endsWith(".log")).toList()) {
                 FileRecords segment = FileRecords.open(file.toFile(), false);
                 segments.add(segment);
                 segment.batches().forEach(batches::add);
@@ -84,13 +91,17 @@ public final class ReplicaLog implements AutoCloseable {
         return tears;
     }
 
+    long start() {
+        return batches.isEmpty() ? 0 : batches.get(0).baseOffset();
+    }
+
     long end() {
         return batches.isEmpty() ? 0 : batches.get(batches.size() - 1).nextOffset();
     }
 
     /**
      * The first offset at which two replicas differ, or else the shorter one's end. Retention may have taken more from
-     * one of them, and of compacted ones only the leader epochs can be compared.
+     * one of them, and of compacted ones only the leader epochs and the untouched batches can be compared.
      */
     long sharedBelow(ReplicaLog other, boolean compacted) {
         int mine = 0;
@@ -103,13 +114,18 @@ public final class ReplicaLog implements AutoCloseable {
             met |= overlap;
             boolean sameBytes = a.baseOffset() == b.baseOffset() && a.checksum() == b.checksum();
             if ((overlap && a.partitionLeaderEpoch() != b.partitionLeaderEpoch())
-                    || (met && !compacted && !sameBytes)) {
+                    || (!sameBytes && (compacted ? overlap && untouched(a) && untouched(b) : met))) {
                 return Math.min(a.baseOffset(), b.baseOffset());
             }
             mine += a.lastOffset() <= b.lastOffset() ? 1 : 0;
             theirs += b.lastOffset() <= a.lastOffset() ? 1 : 0;
         }
         return Math.min(end(), other.end());
+    }
+
+    private static boolean untouched(RecordBatch batch) {
+        return batch.deleteHorizonMs().isEmpty()
+                && Objects.equals(batch.countOrNull(), (int) (batch.nextOffset() - batch.baseOffset()));
     }
 
     /**

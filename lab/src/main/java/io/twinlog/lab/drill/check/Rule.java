@@ -28,6 +28,7 @@ public enum Rule {
     OPEN_TRANSACTION_ABORTED("P5"),
     NO_HANGING_TRANSACTION("P5"),
     ABORT_REPORTED("P5"),
+    ABORTS_FILED("P5"),
     PIPELINE_EXACTLY_ONCE("P5"),
     SUFFIX_REPORTED("P6"),
     UNDONE_COMMIT_REPORTED("P6"),
@@ -37,6 +38,7 @@ public enum Rule {
     STEPS_DONE("progress"),
     CLIENTS_RESUME("progress"),
     RATE_DELIVERED("progress"),
+    LOSS_BOUNDED("progress"),
     READ_BEFORE_EXPIRY("progress"),
     NO_GROWTH("resources"),
     NO_UNEXPLAINED_ERROR("logs");

@@ -69,6 +69,13 @@ final class Tears {
         return any(e -> e.tear.contains(read.offset()) && e.felt(read.atUs()));
     }
 
+    /** Whether an election before this time may have discarded what was read. */
+    boolean overwritten(Read read, long untilUs) {
+        return any(e -> e.tear.contains(read.offset())
+                && e.fault.electedUs() < untilUs
+                && read.atUs() < e.fault.electedUs() + Excuses.BUFFERED_US);
+    }
+
     /** Whether an election may have brought back or discarded an unanswered attempt at this record, at this offset. */
     boolean attempted(Sent sent, long offset) {
         return any(e -> e.inFlight(sent) && e.tear.contains(offset));
@@ -87,6 +94,13 @@ final class Tears {
     /** The same for a record of the new history whose time is known, which also serves where the disks were not seen. */
     boolean reused(Sent sent, long offset) {
         return reused(offset) || any(e -> e.tear == UNSEEN && e.felt(sent.doneUs()));
+    }
+
+    /** Whether an earlier election used the offset twice at which a reader began again. */
+    boolean rewound(Read read) {
+        return any(e -> e.tear.contains(read.offset())
+                && read.atUs() > e.fault.startUs()
+                && (e.tear != UNSEEN || e.felt(read.atUs())));
     }
 
     /** Whether a group's position at this time may have counted discarded records. */

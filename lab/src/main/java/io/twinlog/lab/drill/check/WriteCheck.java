@@ -45,11 +45,13 @@ record WriteCheck(Evidence evidence) implements Check {
     }
 
     private void explainMissing(PartitionHistory partition, Sent sent, Optional<Read> elsewhere) {
-
         if (elsewhere.isPresent()) {
             // Kafka acknowledges a retry that it only knows to be old without giving an offset.
-            if (sent.offset() >= 0
-                    && !partition.tears.attempted(sent, elsewhere.get().offset())) {
+            boolean earlierAttempt =
+                    partition.tears.attempted(sent, elsewhere.get().offset())
+                            && (partition.tears.discarded(sent)
+                                    || partition.cutOff(sent).isPresent());
+            if (sent.offset() >= 0 && !earlierAttempt) {
                 Rule rule = partition.cutOff(sent).isPresent() ? Rule.SUFFIX_STAYS_GONE : Rule.ACKNOWLEDGED_RECORD_KEPT;
                 partition.report(
                         rule,

@@ -26,6 +26,7 @@ import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Stopped;
 import io.twinlog.lab.drill.record.Event.Unanswered;
+import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.sandbox.Usage;
 import java.io.IOException;
@@ -368,5 +369,27 @@ class CheckerTest {
 
     private void assertBroken(Rule rule, String naming) throws IOException {
         story.assertBroken(rule, naming);
+    }
+
+    @Test
+    void p6CatchesAServedRecordThatWasLostUnacknowledgedAndUnsaved() throws IOException {
+        Sent unanswered = new Sent(PLAIN, PRODUCER.id(99), 0, 1, false, -1, us(39.5), us(70));
+        Read served = new Read(PLAIN, Role.WATCHER.at(Site.EAST), CUT + 1, 0, unanswered.id(), 0, 0, us(39.6));
+        story.events.addAll(List.of(unanswered, served));
+        assertBroken(Rule.SUFFIX_REPORTED, "producer-0#99");
+        story.suffixes.put(PLAIN, new Suffix(CUT, CUT + 2));
+        assertBroken(Rule.SUFFIX_QUARANTINED, "producer-0#99");
+        story.events.add(new Read(PLAIN, Role.QUARANTINE.at(Site.EAST), CUT + 1, -1, unanswered.id(), 0, 0, us(66)));
+        story.assertPasses();
+    }
+
+    @Test
+    void catchesAFailoverThatLosesAnOldRecordAlthoughItReportsIt() throws IOException {
+        Sent old = story.send(PLAIN, PRODUCER, 0, CUT + 1, 24);
+        story.suffixes.put(PLAIN, new Suffix(CUT, CUT + 2));
+        story.events.add(read(Role.QUARANTINE.at(Site.EAST), old, 66));
+        assertBroken(Rule.LOSS_BOUNDED, Client.describe(old.id()));
+        story.faults.add(new Fault("cut the line", us(38), us(40), 0));
+        story.assertPasses();
     }
 }

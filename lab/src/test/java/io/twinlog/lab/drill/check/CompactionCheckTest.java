@@ -64,15 +64,16 @@ class CompactionCheckTest {
     }
 
     @Test
-    void aTransactionWhoseRecordWasCleanedAwayMayHangOnlyIfItLostItsMarker() throws IOException {
+    void aTransactionThatLostItsMarkerMayHangOnlyWithItsRecord() throws IOException {
         long transaction = TRANSACTOR.id(9);
         Sent aborted = write(5, 70, false, transaction);
         story.events.add(new Ended(transaction, 1, Outcome.ABORTED, us(70), us(81), us(81)));
         story.events.add(new Stopped(COMPACTED, Role.COMMITTED_SCANNER.at(Site.WEST), 5, 9));
         story.faults.add(new Fault("unclean", us(80), us(90), us(85), Map.of(COMPACTED, new Tear(6, 7, Set.of()))));
+        story.events.add(Story.read(Role.WATCHER.at(Site.WEST), aborted, 70.1));
         assertThat(broken()).containsExactly("no-hanging-transaction");
 
-        story.events.add(Story.read(Role.WATCHER.at(Site.WEST), aborted, 70.1));
+        story.events.add(Story.read(Role.SCANNER.at(Site.WEST), aborted, 99));
         assertThat(broken()).isEmpty();
 
         story.retell(new Ended(transaction, 1, Outcome.ABORTED, us(70), us(71), us(71)));
@@ -122,5 +123,24 @@ class CompactionCheckTest {
         assertThat(broken()).containsExactly("suffix-reported");
         story.events.add(Story.read(Role.WATCHER.at(Site.WEST), tombstone, 46));
         assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aRecordThatTheNewWriterServedAndThenReplacedDidNotCross() throws IOException {
+        story.faults.add(new Fault("unclean", us(37), us(39), us(38.5), Map.of(COMPACTED, new Tear(2, 3, Set.of()))));
+        Sent retried = new Sent(COMPACTED, PRODUCER.id(99), 0, 1, true, 2, us(37.5), us(39));
+        story.events.addAll(List.of(retried, Story.read(Role.WATCHER.at(Site.WEST), retried, 37.6)));
+        assertThat(broken()).isEmpty();
+        story.events.add(Story.read(Role.WATCHER.at(Site.WEST), write(2, 37.7, true, 0), 38));
+        assertThat(broken()).containsExactly("suffix-reported");
+    }
+
+    @Test
+    void compactionDoesNotExcuseAStandbyThatServedWhatWasThenCutOff() throws IOException {
+        Sent lost = write(3, 39, false, 0);
+        story.events.add(Story.read(Role.WATCHER.at(Site.EAST), lost, 39.1));
+        assertThat(broken()).isEmpty();
+        story.events.add(Story.read(Role.WATCHER.at(Site.WEST), lost, 39.1));
+        assertThat(broken()).containsExactly("read-record-kept");
     }
 }

@@ -31,8 +31,19 @@ class GroupTailTest {
         story.events.add(new Committed(PLAIN, GROUP, offset, us(second), us(second)));
     }
 
+    private void readDiscarded() {
+        story.readInOrder(Story.read(GROUP, story.send(PLAIN, PRODUCER, 0, 5, 82), 82.1));
+    }
+
+    @Test
+    void aCommitExcusesNoGroupThatHadNotReadThatFar() throws IOException {
+        commit(6, 87);
+        story.assertBroken(Rule.CLIENTS_RESUME, "never read offset 5");
+    }
+
     @Test
     void onlyACommitSinceTheElectionShowsThatTheGroupWentOn() throws IOException {
+        readDiscarded();
         story.assertBroken(Rule.CLIENTS_RESUME, "never read offset 5");
         commit(6, 82);
         story.assertBroken(Rule.CLIENTS_RESUME, "never read offset 5");
@@ -45,6 +56,7 @@ class GroupTailTest {
     @Test
     void aCommitExcusesNothingBeyondTheTear() throws IOException {
         storeUnread(6);
+        readDiscarded();
         commit(7, 87);
         story.assertBroken(Rule.CLIENTS_RESUME, "never read offset 6");
     }

@@ -78,33 +78,4 @@ class ReplicaLogTest {
                 .isEqualTo(Map.of(Story.DEBITS, new Tear(1, 3, Set.of(1L, 2L))));
         assertThat(ReplicaLog.tears(layout, behind, ahead)).isEqualTo(Map.of(Story.DEBITS, new Tear(2, 3, Set.of(1L))));
     }
-
-    @Test
-    void catchesAFollowerThatDiffersHasAHoleOrIsShort() throws IOException {
-        broker("a", data(0, 0, 1), data(1, 1, 1), data(2, 1, 1));
-        broker("b", data(0, 0, 1), data(1, 1, 1), data(2, 1, 1));
-        broker("suffix", data(0, 0, 1), data(1, 0, 1), data(2, 1, 1));
-        broker("bytes", data(0, 0, 1), data(1, 1, 2), data(2, 1, 1));
-        broker("hole", data(0, 0, 1), data(2, 1, 1));
-        broker("short", data(0, 0, 1));
-
-        assertThat(judge("b")).isEmpty();
-        assertThat(List.of("suffix", "bytes", "hole", "short"))
-                .allSatisfy(name -> assertThat(judge(name)).first().asString().contains("from offset 1 on"));
-    }
-
-    @Test
-    void catchesAnEpochThatAReplicaDidNotFile() throws IOException {
-        broker("late", data(0, 0, 1), data(1, 1, 1), data(2, 4, 1));
-        assertThat(ReplicaCheck.judge(layout, List.of(dir.resolve("late"))).violations())
-                .isEmpty();
-
-        broker("a", data(0, 0, 1), data(1, 1, 1), data(2, 2, 1));
-        assertThat(judge("a")).singleElement().asString().contains("epochs-filed", "offset 2 has leader epoch 2");
-    }
-
-    private List<Violation> judge(String other) {
-        return ReplicaCheck.judge(layout, List.of(dir.resolve("a"), dir.resolve(other)))
-                .violations();
-    }
 }

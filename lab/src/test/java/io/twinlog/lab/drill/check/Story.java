@@ -177,6 +177,12 @@ final class Story implements Recording {
                 .filter(sent -> sent.partition() == partition && sent.offset() == offset);
     }
 
+    /** Adds a reading before those of later times. */
+    void readInOrder(Read read) {
+        events.add(read);
+        events.sort(Comparator.comparingLong(event -> event instanceof Read one ? one.atUs() : 0));
+    }
+
     void forgetReads(int partition, long offset, Predicate<Client> readers) {
         events.removeIf(event -> event instanceof Read read
                 && read.partition() == partition

@@ -80,10 +80,12 @@ class TearsTest {
     }
 
     @Test
-    void aGroupMayPassOnlyOverOffsetsThatWereUsedTwice() throws IOException {
+    void aGroupMayPassOnlyOverOffsetsThatItHadReadInTheDiscardedHistory() throws IOException {
         IntStream.range(5, 8).forEach(offset -> story.store(story.send(PLAIN, PRODUCER, 0, offset, 86)));
         tear(PLAIN, 5, 6);
         story.forgetReads(PLAIN, 5, GROUP::equals);
+        story.assertBroken(Rule.NO_RECORD_SKIPPED, "from offset 5");
+        story.readInOrder(read(GROUP, story.send(PLAIN, PRODUCER, 0, 5, 82), 82.1));
         story.assertPasses();
         story.forgetReads(PLAIN, 6, GROUP::equals);
         story.assertBroken(Rule.NO_RECORD_SKIPPED, "from offset 6");
@@ -213,5 +215,32 @@ class TearsTest {
                 "unclean", us(30), us(39), us(38.5), Map.of(DEBITS, new Tear(2, 3, Set.of(Story.OPEN)))));
         story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(Site.WEST), 2, 5));
         story.assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 2");
+    }
+
+    @Test
+    void anOffsetThatTheElectedLeaderAcknowledgedMustBeTrue() throws IOException {
+        tear(PLAIN, 5, 9);
+        Sent retried = new Sent(PLAIN, PRODUCER.id(99), 0, 1, true, 7, us(81), us(86));
+        story.events.add(retried);
+        story.store(new Sent(PLAIN, retried.id(), 0, 1, true, 5, us(81), us(81)));
+        story.assertBroken(Rule.ACKNOWLEDGED_RECORD_KEPT, "at offset 5 instead");
+    }
+
+    @Test
+    void theProducersNextCommitMustEndAHang() throws IOException {
+        long torn = TRANSACTOR.id(9);
+        long next = TRANSACTOR.id(10);
+        story.store(story.send(DEBITS, TRANSACTOR, torn, 5, 79));
+        story.store(story.send(DEBITS, TRANSACTOR, next, 6, 91));
+        story.events.add(new Ended(torn, 1, Outcome.ABORTED, us(79), us(81), us(81)));
+        story.events.add(new Ended(next, 1, Outcome.UNKNOWN, us(91), us(92), us(92)));
+        IntStream.of(5, 6)
+                .forEach(offset -> story.forgetReads(DEBITS, offset, reader -> reader.role() != Role.SCANNER));
+        Arrays.stream(Site.values())
+                .forEach(site -> story.events.add(new Stopped(DEBITS, Role.COMMITTED_SCANNER.at(site), 5, 8)));
+        tear(DEBITS, 6, 7, torn);
+        story.assertPasses();
+        story.retell(new Ended(next, 1, Outcome.COMMITTED, us(91), us(92), us(92)));
+        story.assertBroken(Rule.NO_HANGING_TRANSACTION, "no further than offset 5");
     }
 }

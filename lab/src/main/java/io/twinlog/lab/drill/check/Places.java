@@ -1,0 +1,99 @@
+package io.twinlog.lab.drill.check;
+
+import static io.twinlog.lab.drill.check.PartitionHistory.describe;
+import static io.twinlog.lab.drill.record.Clock.SECOND_US;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.GroupStyle;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.record.Event.Read;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/** P3: no flip and no fault by itself costs a running member its partitions, or its place in them. */
+final class Places {
+    /** A session of 45 s can end unnoticed only if commits stop for this long, since heartbeats are up to 5 s apart. */
+    private static final long LAPSE_US = 30 * SECOND_US;
+
+    private record Reread(Read read, long previousUs) {}
+
+    private final Evidence evidence;
+    private final Queue<Reread> rereads = new ConcurrentLinkedQueue<>();
+
+    /** When each member sent a commit that was acknowledged, which shows that it was still in its group. */
+    private final Map<Client, NavigableSet<Long>> contacts = new ConcurrentHashMap<>();
+
+    Places(Evidence evidence) {
+        this.evidence = evidence;
+    }
+
+    void noteCommits(PartitionHistory partition, Client group) {
+        if (member(group)) {
+            partition
+                    .commits
+                    .getOrDefault(group, List.of())
+                    .forEach(commit -> contactsOf(group).add(commit.sentUs()));
+        }
+    }
+
+    /** A member that read on in one history goes back to where the other begins, and may have read that before. */
+    void wentBack(PartitionHistory partition, Read read, long previousUs) {
+        if (member(read.reader()) && !partition.tears.rewound(read)) {
+            rereads.add(new Reread(read, previousUs));
+        }
+    }
+
+    void conclude() {
+        for (Reread reread : rereads) {
+            Read read = reread.read;
+            if (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread))) {
+                evidence.findings()
+                        .add(
+                                Rule.MEMBERS_KEEP_PLACE,
+                                evidence.layout().name(read.partition()) + ": " + describe(read)
+                                        + " again, although nothing had cost "
+                                        + read.reader().withStyle()
+                                        + " its partitions");
+            }
+        }
+    }
+
+    /** Whether the member was out of touch for long enough, until shortly before. */
+    private boolean lapsed(Read read) {
+        long laterUs = read.atUs();
+        for (long contactUs : contactsOf(read.reader()).headSet(laterUs, false).descendingSet()) {
+            if (laterUs - contactUs >= LAPSE_US) {
+                return true;
+            }
+            if (read.atUs() - contactUs >= LAPSE_US) {
+                return false;
+            }
+            laterUs = contactUs;
+        }
+        return laterUs - evidence.timeline().startUs() >= LAPSE_US;
+    }
+
+    /** Kafka's classic consumer gives up its partitions whenever it has lost its metadata, as when its brokers do not answer. */
+    private boolean rejoinedByItself(Reread reread) {
+        Client group = reread.read.reader();
+        return group.groupStyle() == GroupStyle.CLASSIC_PROTOCOL
+                && evidence.excuses()
+                        .brokersSilent(
+                                Objects.requireNonNullElse(contactsOf(group).lower(reread.previousUs), 0L),
+                                reread.read.atUs());
+    }
+
+    private NavigableSet<Long> contactsOf(Client group) {
+        return contacts.computeIfAbsent(group, key -> new ConcurrentSkipListSet<>());
+    }
+
+    private static boolean member(Client group) {
+        return group.role() == Role.GROUP && group.groupStyle() != GroupStyle.RESUMING;
+    }
+}

@@ -1,0 +1,70 @@
+package io.twinlog.lab.drill.check;
+
+import static io.twinlog.lab.drill.check.Story.PLAIN;
+import static io.twinlog.lab.drill.check.Story.us;
+
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Read;
+import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Tear;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A member that commits every second reads the record at offset 5 at second 88, and again at 89, after the story's failover. */
+class PlacesTest {
+    private static final Client CLASSIC = new Client(Role.GROUP, 0);
+    private static final Client INCREMENTAL = new Client(Role.GROUP, 1);
+
+    private final Story story = new Story();
+
+    private void readTwice(Client member) {
+        story.store(story.send(PLAIN, Story.PRODUCER, 0, 5, 87.5));
+        story.events.add(new Read(PLAIN, member, 5, 100, story.stored(PLAIN, 5).id(), 0, 0, us(89)));
+        IntStream.range(0, 100).forEach(s -> story.events.add(new Committed(PLAIN, member, 0, us(s), us(s))));
+    }
+
+    private void loseCommits(int from, int until) {
+        story.events.removeIf(event ->
+                event instanceof Committed commit && commit.sentUs() > us(from) && commit.sentUs() < us(until));
+    }
+
+    @Test
+    void onlyALapsedSessionExcusesAMemberOnTheConsumerProtocol() throws IOException {
+        readTwice(INCREMENTAL);
+        story.faults.add(new Fault("kill west", us(55), us(88), 0));
+        loseCommits(60, 87);
+        story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-1");
+        loseCommits(55, 87);
+        story.assertPasses();
+    }
+
+    @Test
+    void aLapseLongAgoExcusesNothing() throws IOException {
+        readTwice(INCREMENTAL);
+        loseCommits(10, 50);
+        story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-1");
+    }
+
+    @Test
+    void aClassicMemberIsExcusedOnlyUntilItHasGotOverTheFault() throws IOException {
+        readTwice(CLASSIC);
+        story.faults.add(new Fault("pause west/201", us(65), us(70), 0));
+        story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-0");
+        loseCommits(65, 89);
+        story.assertPasses();
+    }
+
+    @Test
+    void aMemberMayGoBackOnlyIntoATear() throws IOException {
+        readTwice(INCREMENTAL);
+        story.faults.add(new Fault("unclean", us(80), us(90), us(85), Map.of(PLAIN, new Tear(6, 7, Set.of()))));
+        story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-1");
+        story.faults.add(new Fault("unclean", us(80), us(90), us(85), Map.of(PLAIN, new Tear(5, 7, Set.of()))));
+        story.assertPasses();
+    }
+}
