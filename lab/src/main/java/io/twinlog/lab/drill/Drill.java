@@ -89,7 +89,8 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         narrator.accept("Linked, east writing. Creating %d partitions, which appear on west by themselves."
                 .formatted(profile.partitions()));
         Topics.create(layout, addresses);
-        try (Load load = new Load(layout, addresses, Shard.ONLY, seed, workspace.shard(Shard.ONLY))) {
+        List<Shard> shards = Shard.all(profile.loadProcesses());
+        try (Load load = new Load(profile, addresses, shards, seed, workspace::shard)) {
             load.start();
             narrator.accept(
                     "%d producers, %d groups and %d open transactions are running at %d MB/s. None of them will be restarted."
@@ -114,7 +115,8 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 narrator.accept(String.valueOf(e.getMessage()));
                 operator.problem(String.valueOf(e.getMessage()));
             }
-            workspace.saveSpan(Shard.ONLY, startUs, Clock.nowUs());
+            long endUs = Clock.nowUs();
+            shards.forEach(shard -> workspace.saveSpan(shard, startUs, endUs));
             if (profile.watchGrowth()) {
                 workspace.save(dir.resolve("growth.json"), Json.write(growth));
                 further.add(GrowthCheck.judge(growth));

@@ -51,7 +51,7 @@ public final class ManualDrill {
             Consumer<String> narrator)
             throws IOException, InterruptedException {
         Drill.requireEmpty(workspace.shard(shard));
-        try (Load load = new Load(layout, addresses, shard, seed, workspace.shard(shard))) {
+        try (Load load = new Load(layout.profile(), addresses, List.of(shard), seed, workspace::shard)) {
             load.start();
             long warmUs = Clock.nowUs() + layout.profile().warmupS() * Clock.SECOND_US;
             long startUs = measureFrom.map(at -> at.toEpochMilli() * 1_000).orElse(warmUs);

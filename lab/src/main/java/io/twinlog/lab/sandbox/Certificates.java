@@ -17,7 +17,7 @@ public record Certificates(Path dir, String password) {
 
     /** Makes a key whose certificate names {@code CN=name}. The JDK can sign one only through its tool. */
     public void generate(String name) {
-        Path keytool = Path.of(JavaProcess.java()).resolveSibling("keytool");
+        Path keytool = Path.of(Installation.java()).resolveSibling("keytool");
         List<String> command = new ArrayList<>(List.of(keytool.toString(), "-genkeypair", "-keyalg", "EC"));
         Launcher.SHORT_LIVED.forEach(option -> command.add("-J" + option));
         command.addAll(List.of("-alias", name, "-dname", "CN=" + name, "-ext", "san=ip:127.0.0.1"));

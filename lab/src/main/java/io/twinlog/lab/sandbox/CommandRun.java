@@ -28,7 +28,7 @@ public record CommandRun(int exitCode, String stdout, String stderr) {
 
     /** Runs a command of a release, with nothing added to its arguments. */
     public static CommandRun of(Installation release, List<String> arguments) {
-        List<String> command = new ArrayList<>(List.of(JavaProcess.java()));
+        List<String> command = new ArrayList<>(List.of(Installation.java()));
         command.addAll(Launcher.SHORT_LIVED);
         command.addAll(release.commandLine());
         command.addAll(arguments);

@@ -24,6 +24,11 @@ public record Installation(Path home) {
         throw new Refusal("No built release was found; run 'mvn -Dquick package' first.");
     }
 
+    /** The program that runs this JVM. */
+    public static String java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
     /** A private copy, so that a rebuild or an upgrade never changes jars under running nodes. */
     Installation copyTo(Path folder) {
         Disk.copyTree(home, folder);

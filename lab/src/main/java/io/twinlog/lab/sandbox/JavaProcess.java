@@ -25,10 +25,6 @@ record JavaProcess(String name, Path dir, int port) {
 
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-    static String java() {
-        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    }
-
     Path output() {
         return dir.resolve("node.log");
     }
@@ -43,7 +39,7 @@ record JavaProcess(String name, Path dir, int port) {
         if (detached && Files.isExecutable(SETSID)) {
             command.add(SETSID.toString());
         }
-        command.addAll(List.of(java(), mark()));
+        command.addAll(List.of(Installation.java(), mark()));
         command.addAll(arguments);
         Disk.io(() -> Files.createDirectories(dir));
         ProcessBuilder builder = new ProcessBuilder(command)

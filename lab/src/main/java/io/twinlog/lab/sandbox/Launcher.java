@@ -187,7 +187,7 @@ final class Launcher {
     }
 
     private void formatController(Node node, Cluster cluster) {
-        List<String> command = new ArrayList<>(List.of(JavaProcess.java()));
+        List<String> command = new ArrayList<>(List.of(Installation.java()));
         command.addAll(SHORT_LIVED);
         command.addAll(kafka(node, "kafka.tools.StorageTool", "format"));
         command.add("--cluster-id=" + cluster.clusterId());

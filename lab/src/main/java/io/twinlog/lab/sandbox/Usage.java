@@ -16,7 +16,7 @@ import java.util.Objects;
  */
 public record Usage(long heapKb, long threads, long files, long segments, long metadataKb) {
     static Usage of(Node node, long pid) {
-        String jcmd = Path.of(JavaProcess.java()).resolveSibling("jcmd").toString();
+        String jcmd = Path.of(Installation.java()).resolveSibling("jcmd").toString();
         // The histogram collects first, and its last word is the total of bytes.
         String[] words = JavaProcess.tool(jcmd, String.valueOf(pid), "GC.class_histogram")
                 .strip()

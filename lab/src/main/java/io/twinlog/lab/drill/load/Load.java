@@ -1,123 +1,96 @@
 package io.twinlog.lab.drill.load;
 
-import io.twinlog.lab.drill.plan.Client;
-import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.core.Refusal;
+import io.twinlog.lab.drill.load.Share.Assignment;
+import io.twinlog.lab.drill.load.Share.Order;
+import io.twinlog.lab.drill.plan.Profile;
 import io.twinlog.lab.drill.record.Clock;
-import io.twinlog.lab.drill.record.Event.Failed;
-import io.twinlog.lab.drill.record.Recorder;
 import io.twinlog.lab.sandbox.Await;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.apache.kafka.common.utils.Utils;
 
-/** One process's share of a drill's clients, and the record of what they sent and got back. */
-public final class Load implements AutoCloseable {
-    private static final Duration START_LIMIT = Duration.ofMinutes(3);
-    private static final Duration STOP_LIMIT = Duration.ofSeconds(90);
-    private static final Duration SCAN_LIMIT = Duration.ofMinutes(20);
+/** This machine's shards of a drill's clients. The first runs in this process, and each other in one of its own. */
+public final class Load implements Closeable {
+    private final List<Share> shares = new ArrayList<>();
 
-    private final Recorder recorder;
-    private final Progress progress;
-    private final Stage stage;
-    private final Cast cast;
-    private final Map<Worker, Thread> sources = new LinkedHashMap<>();
-    private final Map<Worker, Thread> pipeline = new LinkedHashMap<>();
-    private final Map<Worker, Thread> readers = new LinkedHashMap<>();
-
-    public Load(Layout layout, Bootstraps addresses, Shard shard, long seed, Path directory) throws IOException {
-        recorder = new Recorder(directory);
-        progress = new Progress(layout);
-        stage = new Stage(layout, addresses, seed, recorder.andThen(progress));
-        cast = new Cast(stage, shard);
+    public Load(Profile profile, Bootstraps addresses, List<Shard> shards, long seed, Function<Shard, Path> directory)
+            throws IOException {
+        for (Shard shard : shards) {
+            Assignment assignment = new Assignment(profile, addresses, shard, seed, directory.apply(shard));
+            shares.add(shares.isEmpty() ? new Crew(assignment) : new CrewProcess(assignment));
+        }
     }
 
     /** Returns once every client is connected and at work. */
     public void start() {
-        launch(cast.readers(), readers);
-        launch(cast.pipeline(), pipeline);
-        launch(cast.sources(), sources);
-        Await.until(
-                START_LIMIT,
-                () -> unready().findAny().isEmpty(),
-                () -> "These clients did not get to work: " + unready().limit(5).toList()
-                        + "; check the addresses and the link.");
-    }
-
-    private Stream<Client> unready() {
-        return Stream.of(sources, pipeline, readers)
-                .flatMap(crew -> crew.keySet().stream())
-                .filter(worker -> !worker.ready)
-                .map(worker -> worker.client);
+        order(Order.START);
     }
 
     public void probe(boolean on) {
-        stage.probing = on;
+        order(on ? Order.START_PROBES : Order.STOP_PROBES);
     }
 
     /** Waits until every partition, group and transactional producer has worked since now. */
     public void awaitAllAtWork(Duration limit) {
         long sinceUs = Clock.nowUs();
-        Await.until(limit, () -> progress.idleSince(sinceUs).isEmpty(), () -> {
-            List<String> idle = progress.idleSince(sinceUs);
-            return "%d partitions and clients got nothing done in the %d s after %s, such as %s."
-                    .formatted(
-                            idle.size(),
-                            limit.toSeconds(),
-                            Clock.format(sinceUs),
-                            idle.stream().limit(10).toList());
-        });
+        Await.until(
+                limit,
+                () -> shares.stream().allMatch(share -> share.idleSince(sinceUs).isEmpty()),
+                () -> {
+                    List<String> idle = shares.stream()
+                            .flatMap(share -> share.idleSince(sinceUs).stream())
+                            .toList();
+                    return "%d partitions and clients got nothing done in the %d s after %s, such as %s."
+                            .formatted(
+                                    idle.size(),
+                                    limit.toSeconds(),
+                                    Clock.format(sinceUs),
+                                    idle.stream().limit(10).toList());
+                });
     }
 
     /** Stops the writers, lets every reader reach the end, and then reads both clusters afresh. */
-    public void finish() throws InterruptedException {
-        stage.producing = false;
-        join(sources, STOP_LIMIT);
-        stage.inputEnds.complete(Topics.logEnds(stage.layout, stage.addresses));
-        join(pipeline, STOP_LIMIT);
-        stage.finalEnds.complete(Topics.logEnds(stage.layout, stage.addresses));
-        launch(cast.scanners(), readers);
-        join(readers, SCAN_LIMIT);
+    public void finish() {
+        order(Order.STOP_SOURCES);
+        order(Order.STOP_PIPELINE);
+        order(Order.READ_TO_END);
     }
 
-    private void launch(List<Worker> workers, Map<Worker, Thread> crew) {
-        for (Worker worker : workers) {
-            Thread thread = new Thread(worker, worker.client.toString());
-            thread.setDaemon(true);
-            thread.setUncaughtExceptionHandler((t, error) -> stage.failed(worker.client, error));
-            thread.start();
-            crew.put(worker, thread);
-        }
-    }
-
-    private void join(Map<Worker, Thread> crew, Duration limit) throws InterruptedException {
-        long untilUs = Clock.nowUs() + limit.toNanos() / 1_000;
-        for (var member : crew.entrySet()) {
-            TimeUnit.MICROSECONDS.timedJoin(member.getValue(), untilUs - Clock.nowUs());
-            if (member.getValue().isAlive()) {
-                String where = Arrays.stream(member.getValue().getStackTrace())
-                        .map(StackTraceElement::getMethodName)
-                        .collect(Collectors.joining(" < "));
-                stage.events.accept(new Failed(
-                        member.getKey().client, "still stuck after the load had stopped, in " + where, Clock.nowUs()));
-                member.getValue().interrupt();
+    private void order(Order order) {
+        List<Callable<Order>> tasks = shares.stream()
+                .<Callable<Order>>map(share -> () -> {
+                    share.obey(order);
+                    return order;
+                })
+                .toList();
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            for (Future<Order> done : threads.invokeAll(tasks)) {
+                done.get();
             }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof Refusal refusal ? refusal : new IllegalStateException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new Refusal("The load was interrupted; run the drill again.");
+        } finally {
+            threads.shutdown();
         }
     }
 
     @Override
     public void close() throws IOException {
-        stage.producing = false;
-        long[] anywhere = new long[stage.layout.profile().partitions()];
-        stage.inputEnds.complete(anywhere);
-        stage.finalEnds.complete(anywhere);
-        Stream.of(sources, pipeline, readers).forEach(crew -> crew.values().forEach(Thread::interrupt));
-        recorder.close();
+        Utils.closeAll(shares.toArray(Closeable[]::new));
     }
 }

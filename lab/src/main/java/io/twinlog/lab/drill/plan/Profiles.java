@@ -159,6 +159,7 @@ public final class Profiles {
                 number("stock_groups"),
                 number("open_transactions"),
                 number("transaction_ms"),
+                number("load_processes"),
                 number("rate_mb_s"),
                 number("records_per_s"),
                 number("retention_s"),

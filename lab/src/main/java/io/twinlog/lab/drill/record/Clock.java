@@ -7,8 +7,10 @@ import java.util.concurrent.TimeUnit;
 /** Wall time that never steps: read once, then advanced by the monotonic clock. */
 public final class Clock {
     public static final long SECOND_US = 1_000_000;
+    // Nothing slow comes between these two, so that the processes of one machine agree.
+    private static final Instant ORIGIN = Instant.now();
     private static final long ORIGIN_NS = System.nanoTime();
-    private static final long ORIGIN_US = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private static final long ORIGIN_US = ChronoUnit.MICROS.between(Instant.EPOCH, ORIGIN);
 
     private Clock() {}
 

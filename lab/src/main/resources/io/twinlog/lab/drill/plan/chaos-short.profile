@@ -8,3 +8,4 @@ stock_groups = 12
 steps = switchover, failover-isolated, rejoin
 faults_in_flips = true
 compacted = true
+load_processes = 2

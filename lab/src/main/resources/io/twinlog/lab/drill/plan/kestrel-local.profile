@@ -12,6 +12,7 @@ groups = 3,000
 stock_groups = 100
 open_transactions = 500
 transaction_ms = 1,000
+load_processes = 3
 rate_mb_s = 20
 records_per_s = 10,000
 warmup_s = 30
