@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A crew in a process of its own, since one process may not open the sockets of many stock clients. It takes a line of
@@ -42,6 +43,8 @@ final class CrewProcess implements Share {
     }
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
+        // Or the clients' threads would race to start it, and it would say so.
+        LoggerFactory.getILoggerFactory();
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         try (Crew crew = new Crew(Json.read(in.readLine(), Assignment.class))) {
             for (String line = in.readLine(); line != null; line = in.readLine()) {
