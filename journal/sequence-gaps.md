@@ -92,9 +92,28 @@ twice at the same step, so two of 16 secured runs had met it. The message alread
 before it fetches, and again after it has truncated. With the log's end added, the leader sees whether the copy is a prefix of its own
 (`LostTails`, staged in `TornRetryIT`).
 
-A known producer's gap proves a loss, so the leader need not have seen the election. An unknown producer is mostly one whose state expired
-after an idle day. Delaying those after every change of leader would let a standby's outage fail ordinary sends, so they are delayed only by
-the leader that the unclean election chose. A follower that remembered it would never hear that the standby had followed. That, and the moment before the standby's followers truncate, are stated limits of P4.
+That first cure left two ways to the same duplicate. `TornFailoverIT` stages each up to the failover, and both stored the record twice.
+
+**The standby's followers.** Its leader's word was taken for the whole copy, but a follower that has not truncated yet can be elected. So can one that left an
+ISR that is below its minimum. The description now says whether there is such a replica, and is sent again once there is none (`Assurances`). Delaying the
+alignment itself would have been shorter, but a dead follower would then keep records from crossing until it is fenced.
+
+**A producer that lost all of its batches.** A known producer's gap proves a loss, so the leader need not have seen the election. An unknown producer is mostly
+one whose state expired after an idle day, and a standby's outage must not fail its sends. So only the leader that the unclean election chose delayed it,
+and a change of leader lost that knowledge.
+
+| Option | Verdict |
+|---|---|
+| Followers remember the election too | Tried first. They never hear that the standby has followed, and a restart still forgets |
+| Store each unclean election in the metadata log | The controller would have to write it with the election, on each path to one. Idle producers of that partition would still wait for the standby |
+| Take the batch as it is, as Kafka does | No batch is numbered anew, so none is doubled. But it may overtake an earlier one |
+| Refuse it once, and take its retry | Chosen. The Java client retries a batch only when it is the partition's first unanswered one (`RecordAccumulator`), so a second arrival proves that none is earlier |
+
+It applies only while the standby has not followed the current leader, and nothing is remembered of elections any more. The same proof would let a known
+producer go on too. Its refusal is Kafka's own, though, and the only sign of the loss that a client gets, so it still waits.
+
+The first test's "known" producer turned out to be unknown: its records had no timestamp, so a restarted broker took it for expired. Both kinds got the
+same answer then, which hid it.
 
 ## A stall that is Kafka's own
 

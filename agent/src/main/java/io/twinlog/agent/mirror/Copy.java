@@ -58,6 +58,8 @@ final class Copy {
 
     private volatile long conflict = Alignment.Log.NO_CONFLICT;
 
+    private volatile boolean doubted;
+
     /** Why a partition is not being mirrored. */
     record Trouble(Kind kind, String detail) {
         enum Kind {
@@ -123,6 +125,7 @@ final class Copy {
 
     synchronized void attach(Tap aligned) {
         tap = aligned;
+        doubted = shadow == null && aligned.source().inDoubt();
         conflict = Alignment.Log.NO_CONFLICT;
         compaction.aligned();
         state = State.FETCHING;
@@ -136,6 +139,15 @@ final class Copy {
             sourceEnd = 0;
         }
         heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
+    }
+
+    /** Whether the source waits to hear that the local followers hold a prefix of its log too. */
+    boolean isDoubted() {
+        return doubted;
+    }
+
+    synchronized void assured(Tap through) {
+        doubted &= tap != through;
     }
 
     /** The log is still a prefix of the same leader's, so the other feed goes on from its end without an alignment. */

@@ -212,6 +212,11 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         return inSyncFollowers().allMatch(follower -> follower.logEndOffset() >= offset);
     }
 
+    /** Whether every replica that Kafka may elect holds a prefix of this log. Below the minimum ISR, it may elect others. */
+    boolean speaksForAll() {
+        return followersReach(0) && leads() && !partition.isUnderMinIsr();
+    }
+
     /** Whether an in-sync follower has used up a good part of the time for which it may stay behind. */
     boolean followerStruggles() {
         long oldest = System.currentTimeMillis() - partition.replicaLagTimeMaxMs() / 6;

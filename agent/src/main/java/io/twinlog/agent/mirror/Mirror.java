@@ -106,6 +106,11 @@ public final class Mirror implements Component, Openings {
                         () -> broker.links().forEach(link -> refills.tidy(link, copies(link))));
         broker.threads()
                 .repeat(
+                        "assurances",
+                        Assurances.EVERY,
+                        () -> broker.links().forEach(link -> Assurances.send(broker, link, copies(link))));
+        broker.threads()
+                .repeat(
                         "cleaning",
                         Cleaning.ANNOUNCE_EVERY,
                         () -> broker.links().forEach(link -> cleaning.announce(link, copies(link))));

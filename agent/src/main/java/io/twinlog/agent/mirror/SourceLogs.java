@@ -36,18 +36,22 @@ final class SourceLogs {
     /**
      * @param eras those of the asker's log
      * @param end of the asker's log; 0 if it is empty
+     * @param leaderOnly whether a replica that the asker's cluster may elect could still hold other records
      */
-    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras, long end) {}
+    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras, long end, boolean leaderOnly) {}
 
     /** @param logs in the order asked; null where the broker does not lead in that epoch, or has not cut the log yet */
     record Described(LinkState state, List<@Nullable SourceLog> logs) {}
 
-    /** @param cut where this generation began; -1 if it did not begin with a cut */
-    record SourceLog(Alignment.Log log, long highWatermark, long cut) {
+    /**
+     * @param cut where this generation began; -1 if it did not begin with a cut
+     * @param inDoubt whether the leader has yet to hear that all of the asker's replicas hold a prefix of its log
+     */
+    record SourceLog(Alignment.Log log, long highWatermark, long cut, boolean inDoubt) {
         /** A partition that the new writer added has no cut, and shares nothing with one that the old writer added. */
         SourceLog forOldWriter(int generation) {
             boolean added = cut < 0 && log.lineage().belowBand(generation).isEmpty();
-            return added ? new SourceLog(log, highWatermark, 0) : this;
+            return added ? new SourceLog(log, highWatermark, 0, inDoubt) : this;
         }
     }
 
@@ -88,9 +92,9 @@ final class SourceLogs {
             Logs.partition(broker, new TopicPartition(topic.name(), wanted.id().index()))
                     .map(partition -> new Leader(broker, partition, wanted.id(), wanted.sourceEpoch()))
                     .ifPresent(leader -> leader.shared(() -> true, () -> {
-                        broker.service(LostTails.class).aligning(leader, new Lineage(0, wanted.end(), wanted.eras()));
+                        boolean inDoubt = broker.service(LostTails.class).described(leader, wanted);
                         Alignment.Log log = Logs.describe(leader.log(), cleanedBelow, wanted.eras());
-                        logs.set(index, new SourceLog(log, leader.log().highWatermark(), cut));
+                        logs.set(index, new SourceLog(log, leader.log().highWatermark(), cut, inDoubt));
                     }));
         }
         return new Described(link.state(), logs);

@@ -108,11 +108,21 @@ final class Sources {
 
     /** @param routes all to one broker, each with the local leader that asks */
     <T> SourceLogs.Described describe(Map<T, Route> routes, Function<T, Leader> asker) {
+        return describe(broker, link, routes, asker);
+    }
+
+    static <T> SourceLogs.Described describe(
+            Broker broker, LinkSpec link, Map<T, Route> routes, Function<T, Leader> asker) {
         List<SourceLogs.Wanted> wanted = new ArrayList<>();
         routes.forEach((key, route) -> {
-            Lineage own = Logs.lineage(asker.apply(key).log());
-            wanted.add(
-                    new SourceLogs.Wanted(route.id(), route.sourceEpoch(), own.eras(), own.isEmpty() ? 0 : own.end()));
+            Leader leader = asker.apply(key);
+            Lineage own = Logs.lineage(leader.log());
+            wanted.add(new SourceLogs.Wanted(
+                    route.id(),
+                    route.sourceEpoch(),
+                    own.eras(),
+                    own.isEmpty() ? 0 : own.end(),
+                    !leader.speaksForAll()));
         });
         Endpoint to = routes.values().iterator().next().endpoint();
         return call(broker, link, to, new SourceLogs.DescribeSources(link.name(), link.id(), wanted));

@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * take batch n + 1 for the gap while n is still to be retried, so the gap is never crossed on a connection that had a batch
  * refused. The Java client may have n on its way to the old cluster meanwhile; it is told that the batch is out of order,
  * and starts a new epoch by itself. Kafka lets an unknown producer start anywhere, which has the same danger.
+ *
+ * <p>Told "out of order", a client numbers its batch anew. So that answer waits while the standby may hold a first copy
+ * that an election has discarded here, since a failover would then keep both.
  */
 public final class SequenceGaps implements Component {
     private static final int MAX_REMEMBERED = 200_000;
@@ -66,6 +69,9 @@ public final class SequenceGaps implements Component {
     private final Recent<Lane, Consumer<PartitionProduceResponse>> meanings = new Recent<>(MAX_REMEMBERED);
     /** On a new connection, the client starts again from its first batch. */
     private final Recent<String, Boolean> toClose = new Recent<>(MAX_REMEMBERED);
+
+    /** The batches of unknown Java producers that were refused once, to see whether they come first. */
+    private final Recent<Retry, Boolean> deferred = new Recent<>(MAX_REMEMBERED);
 
     private volatile long promotedNanos = System.nanoTime();
 
@@ -108,11 +114,12 @@ public final class SequenceGaps implements Component {
             gaps.checkTransactional(link, last);
             return false;
         }
+        Retry batch = new Retry(partition, link.generation(), last.producerId(), epoch, firstSequence);
         if (place == Place.BEHIND) {
-            gaps.answerIfStored(link, new Retry(partition, link.generation(), last.producerId(), epoch, firstSequence));
+            gaps.answerIfStored(link, batch);
             return false;
         }
-        return gaps.mayCross(link, partition, last);
+        return gaps.mayCross(link, batch, last);
     }
 
     /** Later on, an unknown producer is one whose state has expired, and the refusal would cost it an abort. */
@@ -151,17 +158,23 @@ public final class SequenceGaps implements Component {
                                 : RecordBatch.NO_TIMESTAMP);
     }
 
-    private boolean mayCross(Link link, TopicPartition partition, ProducerStateEntry last) {
+    private boolean mayCross(Link link, Retry batch, ProducerStateEntry last) {
+        TopicPartition partition = batch.partition();
         RequestContext client = sender.get();
         // The fence refuses batches on a link's first writer too.
         boolean unknown = last.producerEpoch() == Sequences.NONE;
         if (client == null || !(unknown || Handover.wasPromoted(broker.view(), link))) {
-            checkLossIsFinal(link, partition, unknown);
+            checkLossIsFinal(link, partition);
             return false;
         }
         Lane lane = new Lane(client.connectionId, partition);
-        if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
-            checkLossIsFinal(link, partition, unknown);
+        if (unknown && isJava(client) && broker.service(LostTails.class).mayReturn(link, partition)) {
+            // It may only have been idle, and must not wait for the standby. It retries none but its first open batch.
+            if (deferred.put(batch, true) != null) {
+                return true;
+            }
+        } else if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
+            checkLossIsFinal(link, partition);
             meanings.put(lane, OUT_OF_ORDER);
         } else if (refused.get(lane) == null) {
             return true;
@@ -171,9 +184,8 @@ public final class SequenceGaps implements Component {
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
     }
 
-    /** Told "out of order", a client numbers its batch anew, and a failover could then bring back the first copy. */
-    private void checkLossIsFinal(Link link, TopicPartition partition, boolean unknown) {
-        if (broker.service(LostTails.class).mayReturn(link, partition, !unknown)) {
+    private void checkLossIsFinal(Link link, TopicPartition partition) {
+        if (broker.service(LostTails.class).mayReturn(link, partition)) {
             throw new NotLeaderOrFollowerException("The standby may still hold this batch.");
         }
     }

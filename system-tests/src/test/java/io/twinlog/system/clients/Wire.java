@@ -53,6 +53,8 @@ import org.apache.kafka.common.utils.Utils;
 final class Wire implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final short PRODUCE_BY_NAME = 11;
+    /** The same in a retry. Without one, a broker that restarts takes the producer for expired. */
+    private static final long TIMESTAMP = System.currentTimeMillis();
 
     private final Admin admin;
     private final Map<Endpoint, KafkaConnection> connections = new HashMap<>();
@@ -71,16 +73,17 @@ final class Wire implements AutoCloseable {
 
     /** One attempt at partition 0, with a record that holds its sequence number. */
     PartitionProduceResponse produce(String topic, long producerId, int sequence, int acks) {
-        return produce(topic, producerId, sequence, Integer.toString(sequence), acks);
+        return produce(topic, producerId, 0, sequence, Integer.toString(sequence), acks);
     }
 
-    private PartitionProduceResponse produce(String topic, long producerId, int sequence, String value, int acks) {
+    private PartitionProduceResponse produce(
+            String topic, long producerId, int epoch, int sequence, String value, int acks) {
         MemoryRecords records = MemoryRecords.withIdempotentRecords(
                 Compression.NONE,
                 producerId,
-                (short) 0,
+                (short) epoch,
                 sequence,
-                new SimpleRecord(value.getBytes(StandardCharsets.UTF_8)));
+                new SimpleRecord(TIMESTAMP, value.getBytes(StandardCharsets.UTF_8)));
         return produce(topic, records, new ProduceRequestData().setAcks((short) acks));
     }
 
@@ -117,12 +120,17 @@ final class Wire implements AutoCloseable {
     }
 
     PartitionProduceResponse produceUntilAnswered(String topic, long producerId, int sequence, String value) {
+        return produceUntilAnswered(topic, producerId, 0, sequence, value);
+    }
+
+    PartitionProduceResponse produceUntilAnswered(
+            String topic, long producerId, int epoch, int sequence, String value) {
         AtomicReference<PartitionProduceResponse> answer = new AtomicReference<>();
         Await.until(
                 TIMEOUT,
                 () -> {
                     disconnect();
-                    answer.set(produce(topic, producerId, sequence, value, -1));
+                    answer.set(produce(topic, producerId, epoch, sequence, value, -1));
                     return !isRetriable(answer.get().errorCode());
                 },
                 () -> "still " + answer);
