@@ -200,6 +200,11 @@ public final class Broker implements LocalCluster {
     }
 
     @Override
+    public Set<String> attachmentNames(String link) {
+        return view.attachmentNames(link);
+    }
+
+    @Override
     public List<Topic> topics(String name) {
         LinkView now = view;
         Link link = now.link(name);

@@ -24,6 +24,8 @@ public interface LocalCluster {
 
     <T> Optional<T> attachment(String link, String key, Class<T> type);
 
+    Set<String> attachmentNames(String link);
+
     /** The topics that the link covers here, without shadows. */
     List<Topic> topics(String link);
 

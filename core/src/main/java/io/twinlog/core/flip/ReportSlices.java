@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -22,6 +21,7 @@ import java.util.stream.Collectors;
  */
 record ReportSlices(FlipReport.Kind kind, int generation, List<String> names) {
     private static final String KEY = "report-slices";
+    private static final String PREFIX = "report.";
     /** A flip's commit holds a small report three times, and the cuts. */
     private static final int SMALL_CHARS = 200_000;
 
@@ -30,7 +30,7 @@ record ReportSlices(FlipReport.Kind kind, int generation, List<String> names) {
     static CompletableFuture<ReportSlices> store(Job job, FlipReport report) {
         String json = Json.write(report);
         // Two drivers may be at this, and their slices must not mix.
-        String prefix = "report." + job.site.randomIds.get() + ".";
+        String prefix = PREFIX + job.site.randomIds.get() + ".";
         List<String> names = new ArrayList<>();
         CompletableFuture<Done> stored = completedFuture(Done.DONE);
         for (int start = 0; json.length() > SMALL_CHARS && start < json.length(); ) {
@@ -45,17 +45,22 @@ record ReportSlices(FlipReport.Kind kind, int generation, List<String> names) {
         return stored.thenApply(all -> new ReportSlices(report.kind(), report.generation(), names));
     }
 
-    /** What puts these slices in the place of the last report's. */
+    /** What puts these slices in the place of the last report's, and of any that an interrupted job left. */
     Map<String, String> attachments(Site site, Link link) {
         Map<String, String> changes = new HashMap<>();
-        current(site, link).ifPresent(last -> last.names.forEach(name -> changes.put(name, "")));
+        for (String name : site.cluster.attachmentNames(link.name())) {
+            if (name.startsWith(PREFIX) && !names.contains(name)) {
+                changes.put(name, "");
+            }
+        }
         changes.put(KEY, names.isEmpty() ? "" : Json.write(this));
         return changes;
     }
 
     /** A stored report with the lists that were left out of it. */
     static FlipReport whole(Site site, Link link, FlipReport stored) {
-        return current(site, link)
+        return site.cluster
+                .attachment(link.name(), KEY, ReportSlices.class)
                 .filter(slices -> slices.kind == stored.kind() && slices.generation == stored.generation())
                 .map(slices -> slices.names.stream()
                         .map(name -> site.cluster
@@ -64,9 +69,5 @@ record ReportSlices(FlipReport.Kind kind, int generation, List<String> names) {
                         .collect(Collectors.joining()))
                 .map(json -> Json.read(json, FlipReport.class).withPhases(stored.phaseMs()))
                 .orElse(stored);
-    }
-
-    private static Optional<ReportSlices> current(Site site, Link link) {
-        return site.cluster.attachment(link.name(), KEY, ReportSlices.class);
     }
 }

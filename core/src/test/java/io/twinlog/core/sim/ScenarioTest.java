@@ -242,6 +242,22 @@ class ScenarioTest {
     }
 
     @Test
+    void aDriverThatDiesWhileItStoresALongReportLeavesNoSliceBehind() {
+        world.steps.suffixes = IntStream.range(0, 100_000)
+                .mapToObj(index -> new Suffix("payments", index, 1_000_000, 1_000_100))
+                .toList();
+        world.faults.kill(world.east);
+        order(world.west, Kind.FAILOVER, 0);
+        runUntil(() -> !slices(world.west).isEmpty());
+        List<String> abandoned = slices(world.west);
+
+        world.west.brokers.get(0).killed = true;
+        runUntil(() -> world.west.link().phase() == Phase.WRITING);
+
+        assertThat(slices(world.west)).isNotEmpty().doesNotContainAnyElementsOf(abandoned);
+    }
+
+    @Test
     void aSwitchoverPausesNoWriteWhileTheStandbyLacksManyPartitions() {
         world.steps.unsynced = 20_000;
         long version = world.east.link().state().version();
@@ -251,6 +267,12 @@ class ScenarioTest {
 
         world.steps.unsynced = 0;
         runUntil(() -> world.west.link().phase() == Phase.WRITING);
+    }
+
+    private static List<String> slices(SimCluster cluster) {
+        return cluster.image.attachments().keySet().stream()
+                .filter(name -> name.startsWith("report."))
+                .toList();
     }
 
     private long timeUntilOpen(Kind kind) {

@@ -202,6 +202,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     }
 
     @Override
+    public Set<String> attachmentNames(String link) {
+        return view.attachments().keySet();
+    }
+
+    @Override
     public List<Topic> topics(String link) {
         return List.of(TOPIC);
     }
