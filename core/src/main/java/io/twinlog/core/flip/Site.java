@@ -2,7 +2,6 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -14,6 +13,7 @@ import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Links;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,19 +107,7 @@ final class Site {
 
     /** The link that an operator means. */
     Link named(@Nullable String name) {
-        List<Link> links = cluster.links();
-        List<Link> meant = links.stream()
-                .filter(link -> name == null || link.name().equals(name))
-                .toList();
-        if (meant.size() == 1) {
-            return meant.get(0);
-        }
-        if (links.isEmpty()) {
-            throw new Refusal("This cluster has no link; make one with 'twinlog link create'.");
-        }
-        String names = links.stream().map(Link::name).sorted().collect(Collectors.joining(", "));
-        throw new Refusal((name == null ? "This cluster has several links" : "This cluster has no link '" + name + "'")
-                + "; give --link with one of: " + names + ".");
+        return Links.choose(cluster.links(), name);
     }
 
     Operator.LinkInfo describe(Link link) {

@@ -12,7 +12,7 @@ public final class Links {
     /** The named link, or else the only one. */
     public static Link choose(List<Link> links, @Nullable String name) {
         if (links.isEmpty()) {
-            throw new Refusal("This cluster has no link; make one with 'link create'.");
+            throw new Refusal("This cluster has no link; make one with 'twinlog link create'.");
         }
         List<Link> matching = links.stream()
                 .filter(link -> name == null || link.name().equals(name))
