@@ -9,7 +9,6 @@ import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
-import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
@@ -27,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.network.ChannelBuilders;
@@ -196,16 +194,6 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                 .node()
                 .map(Endpoint::of)
                 .orElseThrow(() -> new NoAnswer("the cluster has no active controller"));
-    }
-
-    /** For Kafka's own requests to the active controller. */
-    public <T> T withController(Duration timeout, Function<KafkaConnection, T> work) {
-        return controllers.with(controllerEndpoint(), timeout, work);
-    }
-
-    /** The protocol that a link's other cluster or witness was last heard to speak; 0 until then. */
-    public int protocolOf(Address other) {
-        return broker.service(Versions.class).heardFrom(other);
     }
 
     /** Finds a live broker of the other cluster. */

@@ -44,7 +44,7 @@ final class Versions implements Component {
         broker.threads().repeat("versions", PAUSE, this::refresh);
     }
 
-    int heardFrom(Address other) {
+    private int heardFrom(Address other) {
         return heard.getOrDefault(other, 0);
     }
 
