@@ -22,6 +22,9 @@ A failed call is a poor sign of a cut line, since steps fail for many reasons. S
 After 2.5 s of silence it asks one fellow a second to try. Only when one gets through does it ask them all, so a dead region costs
 no square of calls and moves no leader.
 
+At first the 9 s counted from the broker's own last answer alone. After any longer outage, a broker that reached the returning region a
+moment after one fellow gave all its partitions away. So fellows must also have been getting through for 5 s.
+
 A broker that can dial out but cannot be dialled is not noticed.
 
 ## An old writer whose successor dies at once

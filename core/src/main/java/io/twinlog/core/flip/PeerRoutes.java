@@ -25,6 +25,8 @@ public final class PeerRoutes {
     private static final Duration SILENT_AFTER = Duration.ofMillis(2500);
     /** Kafka gives a broker about as long before it moves its partitions. */
     private static final Duration YIELD_AFTER = Duration.ofSeconds(9);
+    /** When the other cluster comes back, some brokers reach it a few probes before the rest. */
+    private static final Duration FELLOWS_LEAD = Duration.ofSeconds(5);
 
     private final Network network;
     private final Loop loop;
@@ -37,6 +39,8 @@ public final class PeerRoutes {
     private final class Line {
         long directNanos = loop.nanos();
         final Map<Integer, Long> fellowNanos = new TreeMap<>();
+        /** When it last answered no fellow. */
+        long noFellowNanos = directNanos;
     }
 
     public PeerRoutes(Network network, Loop loop, LocalCluster cluster) {
@@ -65,7 +69,7 @@ public final class PeerRoutes {
         peers.forEach(peer -> probe(peer, lines.computeIfAbsent(peer, unknown -> new Line())));
         for (Link link : links) {
             Line line = lines.get(Address.peer(link.spec()));
-            if (line != null && isOlder(line.directNanos, YIELD_AFTER) && !line.fellowNanos.isEmpty()) {
+            if (line != null && isOlder(line.directNanos, YIELD_AFTER) && isOlder(line.noFellowNanos, FELLOWS_LEAD)) {
                 Set<Integer> fellows = new TreeSet<>(line.fellowNanos.keySet());
                 network.call(
                         Address.CONTROLLER, new Store.YieldLeaders(link.at(), cluster.brokerId(), fellows), Site.QUICK);
@@ -79,6 +83,9 @@ public final class PeerRoutes {
             detours.remove(peer);
         });
         line.fellowNanos.values().removeIf(heard -> isOlder(heard, SILENT_AFTER));
+        if (line.fellowNanos.isEmpty()) {
+            line.noFellowNanos = loop.nanos();
+        }
         detours.computeIfPresent(peer, (same, via) -> line.fellowNanos.containsKey(via) ? via : null);
         List<Integer> fellows = cluster.liveBrokers().stream()
                 .filter(id -> id != cluster.brokerId())

@@ -192,6 +192,26 @@ class ScenarioTest {
     }
 
     @Test
+    void aBrokerThatAloneIsCutOffGivesUpItsPartitionsAfterNineSeconds() {
+        world.east.brokers.get(1).confinedUntil = Long.MAX_VALUE;
+        world.clock.runFor(7500);
+        assertThat(world.east.yielded).isEmpty();
+
+        world.clock.runFor(3000);
+        assertThat(world.east.yielded).containsExactly(1);
+    }
+
+    @Test
+    void aBrokerThatIsMerelyTheLastToReachAReturningRegionKeepsItsPartitions() {
+        world.network.cut("east", "west", 30_000);
+        world.east.brokers.get(1).confinedUntil = world.clock.millis() + 32_000;
+
+        world.clock.runFor(45_000);
+
+        assertThat(world.east.yielded).isEmpty();
+    }
+
+    @Test
     void anOldWriterTakesBackAHandoverThatTheDeadStandbyNeverHeardOf() {
         order(world.west, Kind.SWITCHOVER, 30_000);
         runUntil(() -> world.east.link().phase() == Phase.REJOINING);

@@ -29,6 +29,9 @@ final class SimCluster {
     final String id;
     final List<SimBroker> brokers = new ArrayList<>();
     final Map<String, Event> history = new HashMap<>();
+    /** The brokers that have asked to give up their partitions. */
+    final Set<Integer> yielded = new TreeSet<>();
+
     Image image;
     boolean dead;
     /** Whether the controller has yet to notice what happens to its brokers. */
@@ -96,6 +99,9 @@ final class SimCluster {
         }
         if (call instanceof Store.CommitLink commit) {
             return commit(commit);
+        }
+        if (call instanceof Store.YieldLeaders leaders) {
+            yielded.add(leaders.from());
         }
         world.promises.stepDone(this, link(), call, 0);
         return Done.DONE;
