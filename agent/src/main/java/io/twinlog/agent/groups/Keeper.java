@@ -2,6 +2,7 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Threads;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.GroupMark;
@@ -13,6 +14,8 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,8 @@ final class Keeper {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
     private static final long RETRY_MILLIS = 50;
     private static final long MAX_RETRY_MILLIS = 400;
+    /** On a standby each keeps its thread, so with the workers a few links would leave none for calls. */
+    private static final Executor THREADS = Executors.newCachedThreadPool(Threads.factory("groups"));
 
     private final Broker broker;
     private final int index;
@@ -58,7 +63,7 @@ final class Keeper {
         woken = true;
         notifyAll();
         if (!running && !stopped) {
-            broker.threads().workers().execute(this::run);
+            THREADS.execute(this::run);
             running = true;
         }
     }

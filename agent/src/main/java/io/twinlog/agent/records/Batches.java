@@ -1,6 +1,7 @@
 package io.twinlog.agent.records;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -14,10 +15,14 @@ public final class Batches {
     private Batches() {}
 
     /** The whole batches: a read may end in the middle of one. */
-    static byte[] whole(Records records) throws IOException {
+    static byte[] whole(Records records) {
         ByteBuffer buffer = ByteBuffer.allocate(records.sizeInBytes());
         if (records instanceof FileRecords file) {
-            file.readInto(buffer, 0);
+            try {
+                file.readInto(buffer, 0);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         } else {
             buffer.put(((MemoryRecords) records).buffer()).flip();
         }

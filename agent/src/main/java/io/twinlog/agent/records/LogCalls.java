@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import kafka.cluster.Partition;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicIdPartition;
@@ -58,7 +57,7 @@ final class LogCalls {
 
     LogCalls(Broker broker) {
         this.broker = broker;
-        broker.calls().serve(ReadLog.class, Access.NODE, (call, caller) -> read(call));
+        broker.calls().serveAsync(ReadLog.class, Access.NODE, (call, caller) -> read(call));
         broker.calls().serveAsync(AppendLog.class, Access.NODE, (call, caller) -> append(call));
     }
 
@@ -82,7 +81,8 @@ final class LogCalls {
         return new TopicIdPartition(image.id(), partition, topic);
     }
 
-    private LogBytes read(ReadLog call) throws Exception {
+    /** No thread waits for records, since every coordinator of a standby has such a call open for each link. */
+    private CompletableFuture<LogBytes> read(ReadLog call) {
         TopicIdPartition partition = own(call.topic(), call.partition());
         ReplicaManager replicas = broker.server().replicaManager();
         Partition local = replicas.getPartitionOrException(partition);
@@ -113,12 +113,16 @@ final class LogCalls {
                     fetched.complete(results.head()._2());
                     return BoxedUnit.UNIT;
                 });
-        FetchPartitionData data = fetched.get(call.waitMs() + TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        return fetched.thenApplyAsync(
+                data -> answer(call, logStart, data), broker.threads().workers());
+    }
+
+    private static LogBytes answer(ReadLog call, long logStart, FetchPartitionData data) {
         boolean lost = data.error == Errors.OFFSET_OUT_OF_RANGE
                 || data.divergingEpoch.isPresent()
                 || (call.offset() > 0 && call.offset() < logStart);
         if (!lost && data.error != Errors.NONE) {
-            throw new NoAnswer(partition.topicPartition() + ": " + data.error);
+            throw new NoAnswer(call.topic() + "-" + call.partition() + ": " + data.error);
         }
         return new LogBytes(lost ? new byte[0] : Batches.whole(data.records), logStart, data.highWatermark, lost);
     }
