@@ -26,6 +26,7 @@ final class CoordinatorInternals {
     private static final Field TIMER = field(GroupCoordinatorShard.class, "timer");
     private static final Method OFFSET = bySlot("offset");
     private static final Method IN_TRANSACTION = bySlot("hasPendingTransactionalOffsets");
+    private static final Method CANCEL = method(GroupMetadataManager.class, "cancelTimers", String.class, String.class);
 
     private CoordinatorInternals() {}
 
@@ -53,6 +54,11 @@ final class CoordinatorInternals {
 
     static boolean inTransaction(OffsetMetadataManager offsets, String group, Slot slot) {
         return (Boolean) run(() -> IN_TRANSACTION.invoke(offsets, group, slot.topic(), slot.partition()));
+    }
+
+    /** For a member of any group but a classic one. */
+    static void cancelTimers(GroupMetadataManager groups, String group, String member) {
+        run(() -> CANCEL.invoke(groups, group, member));
     }
 
     private static Method bySlot(String name) {

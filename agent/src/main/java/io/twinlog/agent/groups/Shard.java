@@ -22,6 +22,8 @@ import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import org.apache.kafka.coordinator.group.OffsetMetadataManager;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.streams.StreamsGroup;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +175,7 @@ final class Shard {
         return topicId.equals(Commit.NO_TOPIC_ID) || topicId.equals(id) ? new PartitionId(id, slot.partition()) : null;
     }
 
-    /** Removes a group and its members, but not its offsets. */
+    /** Removes a group and its members, but not its offsets. Kafka would leave their timers to fire on their return. */
     void remove(String name, List<CoordinatorRecord> records) {
         Group group = group(name);
         if (group instanceof ClassicGroup classic) {
@@ -183,6 +185,12 @@ final class Shard {
             classic.allMembers().forEach(member -> classic.completeSyncFuture(member, moved));
             CoordinatorInternals.timer(shard).cancel("join-" + name);
             CoordinatorInternals.timer(shard).cancel("sync-" + name);
+            classic.allMemberIds()
+                    .forEach(id -> CoordinatorInternals.timer(shard).cancel("heartbeat-" + name + "-" + id));
+        } else if (group instanceof ConsumerGroup consumers) {
+            consumers.members().keySet().forEach(id -> CoordinatorInternals.cancelTimers(groups, name, id));
+        } else if (group instanceof StreamsGroup streams) {
+            streams.members().keySet().forEach(id -> CoordinatorInternals.cancelTimers(groups, name, id));
         }
         if (group != null) {
             groups.createGroupTombstoneRecordsAndCancelTimers(group, records);
