@@ -71,7 +71,10 @@ public final class Requests {
         }
     }
 
-    /** Queues an intercepted request again; it meets every interceptor anew. It may block, so not on Kafka's threads. */
+    /**
+     * Queues an intercepted request again; it meets every interceptor anew. It may block, so not on Kafka's threads. Not
+     * for one that Kafka may forward to the controller.
+     */
     public void resume(Request request) {
         apis.requestChannel().sendRequest(request);
     }

@@ -129,7 +129,8 @@ public final class Following implements Component {
      */
     private static boolean waits(Request request, Kind kind, Route route) {
         ApiKeys api = request.header().apiKey();
-        boolean mayWait = kind != Kind.ANYWHERE && kind != Kind.COORDINATOR;
+        // Kafka frees a request's bytes when its handler returns, and needs them to pass it on to the controller.
+        boolean mayWait = kind != Kind.ANYWHERE && kind != Kind.COORDINATOR && !api.forwardable;
         return switch (route) {
             case WAITING -> mayWait;
             // Such a write must fail only after the requests that its client queues meanwhile, as a retry of it does.
