@@ -8,6 +8,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Malformed;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public record GroupMark(
     private static final String GROUP_PREFIX = Internal.PREFIX + ".link.";
 
     private static final int VERSION = 1;
+
+    /** No topic has this ID. An offset without one is deleted with any topic of its name. */
+    private static final UUID NOT_A_TOPIC = new UUID(0, 1);
 
     /** @param version 0 in a mark of release 0.1.0 */
     record Versioned(int version) {}
@@ -56,7 +60,7 @@ public record GroupMark(
 
     public Commit toCommit(long wallMillis) {
         String json = Json.write(Json.TEXT.<ObjectNode>valueToTree(this).put("version", VERSION));
-        return new Commit(new Position(generation, -1), json, wallMillis, -1, Commit.NO_TOPIC_ID);
+        return new Commit(new Position(generation, -1), json, wallMillis, -1, NOT_A_TOPIC);
     }
 
     public boolean writes(int linkGeneration) {
