@@ -50,6 +50,11 @@ final class Breakpoint implements AutoCloseable {
         }
     }
 
+    /** Holds no thread but those that have arrived. */
+    void letOthersPass() {
+        request.disable();
+    }
+
     /** Makes a held thread return this value without running the method. */
     void answer(ThreadReference thread, long value) throws Exception {
         thread.forceEarlyReturn(machine.mirrorOf(value));

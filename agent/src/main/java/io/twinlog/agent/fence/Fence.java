@@ -8,6 +8,7 @@ import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -15,6 +16,7 @@ import io.twinlog.core.link.Phase;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -24,6 +26,9 @@ import org.apache.kafka.network.Request;
 
 /** Decides whether this broker may change a linked partition for a client, and whether it may then say so. */
 public final class Fence implements Component {
+    /** Every write on this broker waits behind a confirmation, so that must not outlast its switchover. */
+    private static final long CONFIRM_WAIT_MILLIS = 1000;
+
     private final Broker broker;
     private final Listeners listeners;
     /** Shared from each check to the end of its write, so that taking it alone waits out every write let in so far. */
@@ -103,7 +108,9 @@ public final class Fence implements Component {
         if (broker.awaitLink(call.link()).phase().takesWrites()) {
             throw new Refusal("Link " + call.link().name() + " still takes writes; fence it first.");
         }
-        writes.writeLock().lockInterruptibly();
+        if (!writes.writeLock().tryLock(CONFIRM_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
+            throw new NoAnswer("a write has yet to reach its disk");
+        }
         writes.writeLock().unlock();
         return Done.DONE;
     }
