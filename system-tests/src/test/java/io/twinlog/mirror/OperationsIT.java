@@ -124,35 +124,44 @@ class OperationsIT {
     void topicsThatBothSidesGrewOrRecreatedAroundAFailoverEndUpAsTheNewWriterHasThem() {
         TopicPartition grown =
                 new TopicPartition(create(west, "grown", 1).get(0).topic(), 1);
+        TopicPartition trimmed =
+                new TopicPartition(create(west, "trimmed", 1).get(0).topic(), 1);
         TopicPartition recreated = create(west, "recreated", 1).get(0);
         west.write(recreated, List.of("first=1"));
         List<TopicPartition> undone = create(west, "undone", 1);
         var aborting = begin(west, undone, "aborted=1");
         var committing = begin(west, undone, "committed=1");
-        awaitMirrored(List.of(new TopicPartition("grown", 0), recreated, undone.get(0)));
+        awaitMirrored(
+                List.of(new TopicPartition("grown", 0), new TopicPartition("trimmed", 0), recreated, undone.get(0)));
         sandbox.cut(Sandbox.WEST, Sandbox.EAST);
         aborting.abortTransaction();
         committing.commitTransaction();
         eventually().until(() -> west.read(undone.get(0)).contains("committed=1"));
-        grow(west, grown);
-        west.write(grown, numbered("lost", 3));
+        for (TopicPartition partition : List.of(grown, trimmed)) {
+            grow(west, partition);
+            west.write(partition, numbered("lost", 3));
+        }
         west.admin(admin -> admin.deleteTopics(List.of("recreated")).all());
         west.write(create(west, "recreated", 1).get(0), numbered("lost", 2));
 
         east.twinlog("failover");
-        grow(east, grown);
-        east.write(grown, numbered("new", 5));
-        east.deleteBefore(grown, 4);
+        for (TopicPartition partition : List.of(grown, trimmed)) {
+            grow(east, partition);
+            east.write(partition, numbered("new", 5));
+        }
+        east.deleteBefore(trimmed, 4);
         sandbox.heal(Sandbox.WEST);
-        JsonNode report = rejoinAtFirstWithoutAQuarantine(grown, numbered("lost", 3));
+        JsonNode report = rejoinAtFirstWithoutAQuarantine(List.of(grown, trimmed), numbered("lost", 3));
 
         assertThat(report.path("aborted_transactions").findValuesAsText("first_offset"))
                 .containsExactly("1");
         assertBothHold(undone, List.of());
 
-        assertBothHold(List.of(grown), List.of("new4=4"));
+        assertBothHold(List.of(grown), numbered("new", 5));
+        assertBothHold(List.of(trimmed), List.of("new4=4"));
         assertBothHold(List.of(recreated), List.of("first=1"));
         assertThat(west.quarantined(grown)).containsExactly("0-3");
+        assertThat(west.quarantined(trimmed)).containsExactly("0-3");
         assertThat(west.quarantined(recreated)).containsExactly("0-2");
     }
 
@@ -162,7 +171,8 @@ class OperationsIT {
         List<TopicPartition> rolled = create(east, "rolled", 3);
         List<String> written = new ArrayList<>();
         Set<String> lost = Set.copyOf(exported(west));
-        assertThat(lost).isNotEmpty();
+        // One record of the first case, and eight of the fourth.
+        assertThat(lost).hasSize(9);
 
         for (int index = 0; index < 3; index++) {
             List<String> brokers = List.of("east/" + (101 + index), "west/" + (202 + index));
@@ -244,12 +254,12 @@ class OperationsIT {
     }
 
     /** With one of three brokers left, the quarantine takes nothing, and so nothing may be truncated. */
-    private static JsonNode rejoinAtFirstWithoutAQuarantine(TopicPartition partition, List<String> suffix) {
+    private static JsonNode rejoinAtFirstWithoutAQuarantine(List<TopicPartition> partitions, List<String> suffix) {
         List<String> away = List.of("west/203", "west/204");
         away.forEach(sandbox::stop);
         var rejoin = CompletableFuture.supplyAsync(() -> west.twinlog("rejoin"));
         eventually().until(() -> west.twinlog("status").toString().contains("NOT_ENOUGH_REPLICAS"));
-        assertThat(west.read(partition)).isEqualTo(suffix);
+        partitions.forEach(partition -> assertThat(west.read(partition)).isEqualTo(suffix));
         away.forEach(sandbox::launch);
         away.forEach(sandbox::start);
         awaitInSync(west);

@@ -198,8 +198,9 @@ class OutageIT {
     @Order(5)
     void valuesThatWereCompactedAwayForTheSuffixComeBackAndItsCommitIsReported() {
         eventually().untilAsserted(() -> assertThat(values(east, spoilt)).containsExactly("a=1", "b=1"));
-        // The change of leader may have begun the copy once more.
-        assertThat(east.reported("recopy", spoilt)).startsWith("0-3");
+        // The one change of leader may have begun the copy once more.
+        assertThat(east.reported("recopy", spoilt)).startsWith("0-3").hasSizeLessThanOrEqualTo(2);
+        assertThat(east.quarantined(spoilt)).hasSize(1);
         assertThat(rejoin.path("aborted_transactions").findValuesAsText("topic"))
                 .containsExactly("spoilt");
         assertThat(rejoin.path("aborted_transactions").findValuesAsText("first_offset"))
