@@ -45,9 +45,3 @@ It is compared with what the cut would keep, not with the log's end: an old poin
 
 The phase cannot tell: a writer that was cut off, or has just restarted, still reads WRITING. The lease can. A broker without
 one takes no writes, so stopping its retention and compaction cannot fill its disk.
-
-## Left open
-
-At a rejoin, the old writer's own checkpoint, or a hole in its suffix, says that it compacted with the suffix. If its leader was
-rebuilt after that compaction, has not cleaned since, and no record of the suffix was removed, neither does. Values that the suffix
-replaced then stay missing there.

@@ -1,6 +1,6 @@
 # Compaction under the writer's unclean election
 
-Both faults appeared in the first eight drills that had a compacted topic.
+The first two faults appeared in the first eight drills that had a compacted topic.
 
 ## A commit beyond the checkpoint
 
@@ -31,3 +31,25 @@ then discarded the abort's marker, so on the elected replica the producer's next
 
 A lost abort now spoils a replica too. The log may no longer hold the aborted batch, so the abort index is asked, not the log. The first version named
 a class that Kafka 4.3 keeps elsewhere, which the check at start refused in `InstallIT`.
+
+## Gaps that a replica copied
+
+All of the above asks the replica's own checkpoint. One that was reassigned, wiped or is a standby's first copy has another replica's gaps and no checkpoint,
+and one that was merely behind has too low a checkpoint. `CompactedCopiesIT` stages a lost record, commit and abort for a follower and for the standby.
+
+| Option | Verdict |
+|---|---|
+| Judge from the log | It cannot be done. A gap does not show its key, so one that the dropped records caused looks like any other. A copy also has no abort index for batches that it never got |
+| Start again after any loss of committed records, if the log has a gap | Stateless, but it empties nearly every compacted copy at each tear and each rejoin |
+| Give the copy its source's checkpoint | Its cleaner would skip keys that it has never read, and could then drop a tombstone before the value |
+| A bound for each partition in the metadata log | Each broker scans those keys at every recovery point. And one replica's bound would empty the others |
+| A bound for each replica, in a file beside its segments | Chosen (`InheritedGaps`). It is written only when a gap is fetched, and goes with the folder |
+
+The bound is the source's high watermark when the gap was fetched. Nothing that the compaction relied on lies beyond it, markers included, and no clean
+election truncates below it. It is too high by the source's uncompacted part, so a standby can be emptied needlessly, but only by a replica that has been out
+of sync since before the copy. A cut can fall below it too. No compaction relies on what a cut drops, so in-sync followers heed the bound only while they mirror.
+A standby's followers take the bound from the refill, since their own leader's watermark is still low. The source does not report its bound to the standby:
+that would empty a copy that merely lags behind a rebuilt leader.
+
+Working this out showed one more case. A copy that is half made has gaps for records that it has yet to fetch, and when the election discards those it
+truncates nothing. A follower notices that its new leader ends, or begins its epoch, below the bound. The standby compares the epoch at the refill's end.

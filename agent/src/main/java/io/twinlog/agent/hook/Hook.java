@@ -137,6 +137,11 @@ enum Hook {
             "getOffsetTruncationState",
             2,
             "mirror.MirrorAdvice$TruncateFollower"),
+    /** Notes the compaction that a follower copies from its leader. */
+    FOLLOWER_APPEND(
+            "kafka.server.ReplicaFetcherThread", "processPartitionData", 4, "mirror.MirrorAdvice$FollowerAppend"),
+    /** Takes that note along to another log directory. */
+    MOVE_LOG("kafka.cluster.Partition", "maybeReplaceCurrentWithFutureReplica", 0, "mirror.MirrorAdvice$MoveLog"),
     /** Holds compaction below what both clusters will keep. */
     CLEAN("org.apache.kafka.storage.internals.log.LogToClean", Hook.CONSTRUCTOR, 4, "mirror.MirrorAdvice$Clean"),
     /** Leaves a copy's retention to its source, and stops that of a writer that may have been deposed. */

@@ -153,9 +153,8 @@ final class Aligner {
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
     }
 
-    private static Map<Leader, Long> sourceEnds(Stream<Plan> plans) {
-        return plans.collect(Collectors.toMap(
-                plan -> plan.copy().leader, plan -> plan.source().highWatermark()));
+    private static Map<Leader, Refills.Refill> sourceEnds(Stream<Plan> plans) {
+        return plans.collect(Collectors.toMap(plan -> plan.copy().leader, plan -> Refills.Refill.from(plan.source())));
     }
 
     private Plan plan(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source, Alignment.Log own) {
@@ -166,17 +165,31 @@ final class Aligner {
         Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cut());
         if (alignment.restart() == Restart.NONE
                 && alignment.keepBelow() > own.lineage().start()
-                && alignment.keepBelow() < own.lineage().end()
-                && UndoneCommits.spoil(copy.leader.log(), own.cleanedBelow(), alignment.keepBelow())) {
+                && isSpoilt(link, copy.leader, own, source, alignment.keepBelow())) {
             alignment = new Alignment(alignment.keepBelow(), Restart.COPY_CLEANED);
         }
         return new Plan(copy, route, source, own.lineage(), alignment);
     }
 
+    /** Whether the copy's gaps may rely on what the source has lost, be it in the copy or still to come. */
+    private boolean isSpoilt(Link link, Leader leader, Alignment.Log own, SourceLogs.SourceLog source, long keepBelow) {
+        return refills.stored(link, leader)
+                        .filter(refill -> keepBelow < refill.wholeAt()
+                                && !refill.isReachableIn(source.log().lineage()))
+                        .isPresent()
+                || (keepBelow < own.lineage().end()
+                        && (gaps().below(leader.log()) > keepBelow
+                                || UndoneCommits.spoil(leader.log(), own.cleanedBelow(), keepBelow)));
+    }
+
+    private InheritedGaps gaps() {
+        return broker.service(Mirror.class).gaps;
+    }
+
     private void attach(Link link, List<Plan> plans) {
         Map<Boolean, List<Plan>> byRefill =
                 plans.stream().collect(Collectors.partitioningBy(plan -> isRefill(link, plan)));
-        byRefill.getOrDefault(false, List.of()).forEach(this::attach);
+        byRefill.getOrDefault(false, List.of()).forEach(plan -> attach(plan, false));
         List<Plan> refilled = byRefill.getOrDefault(true, List.of());
         if (refilled.isEmpty()) {
             return;
@@ -191,7 +204,7 @@ final class Aligner {
                     case FETCH -> {
                         copy.compaction.startsFromNothing(
                                 plan.route().leader(), plan.source().log());
-                        attach(plan);
+                        attach(plan, true);
                     }
                 }
             }
@@ -207,8 +220,15 @@ final class Aligner {
         return empty && (cleanedBelow > plan.sourceStart() || refills.isUnderWay(link, plan.copy().leader));
     }
 
-    private void attach(Plan plan) {
-        orPostpone(List.of(plan.copy()), () -> startFetching(plan));
+    private void attach(Plan plan, boolean refill) {
+        orPostpone(List.of(plan.copy()), () -> {
+            UnifiedLog log = plan.copy().leader.log();
+            gaps().forgetIfEmpty(log);
+            if (refill) {
+                gaps().raise(log, plan.source().highWatermark());
+            }
+            startFetching(plan);
+        });
     }
 
     private void startFetching(Plan plan) {

@@ -21,6 +21,8 @@ import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +138,14 @@ final class Logs {
             }
         }
         return logs;
+    }
+
+    /** Whether Kafka may elect this broker's replica cleanly. */
+    static boolean mayBeElected(Broker broker, TopicPartition name) {
+        TopicImage topic = broker.view().image().topics().getTopic(name.topic());
+        PartitionRegistration now = topic == null ? null : topic.partitions().get(name.partition());
+        return now != null
+                && (Replicas.contains(now.isr, broker.brokerId()) || Replicas.contains(now.elr, broker.brokerId()));
     }
 
     static Optional<Partition> partition(Broker broker, TopicPartition name) {

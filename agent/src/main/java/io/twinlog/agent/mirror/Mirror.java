@@ -42,6 +42,8 @@ public final class Mirror implements Component, Openings {
     final RestingCopies resting;
     final EpochCheckpoints checkpoints = new EpochCheckpoints();
     final ProducerSnapshots snapshots = new ProducerSnapshots();
+    final InheritedGaps gaps = new InheritedGaps();
+    final CompactedFollowers followers;
 
     final Absences absences;
     private final Refills refills;
@@ -59,7 +61,8 @@ public final class Mirror implements Component, Openings {
         Internals.check();
         this.broker = broker;
         absences = new Absences(broker);
-        refills = new Refills(broker, absences);
+        refills = new Refills(broker, absences, gaps);
+        followers = new CompactedFollowers(broker, gaps);
         sourceLogs = new SourceLogs(broker);
         cleaning = new Cleaning(broker);
         elections = new Elections(broker, absences);
@@ -120,6 +123,9 @@ public final class Mirror implements Component, Openings {
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         if (delta.topicsDelta() != null || !view.links().equals(previous.links())) {
             resting.reconsider();
+        }
+        if (delta.configsDelta() != null) {
+            refills.noteBegun(previous, view);
         }
         mirrors.entrySet().removeIf(entry -> {
             boolean over = !entry.getValue().serves(view.link(entry.getKey()));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import kafka.cluster.Partition;
 import kafka.network.Acceptor;
+import kafka.server.AbstractFetcherThread;
 import kafka.server.OffsetTruncationState;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicPartition;
@@ -15,6 +16,7 @@ import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import scala.Option;
 
 /** The advice that joins Kafka's logs to {@link MirrorHooks}. */
 @SuppressWarnings("UnusedVariable")
@@ -97,6 +99,29 @@ final class MirrorAdvice {
                 @Advice.Argument(0) TopicPartition partition,
                 @Advice.Return(readOnly = false) OffsetTruncationState state) {
             state = MirrorHooks.followerTruncation(partition, state);
+        }
+    }
+
+    static final class FollowerAppend {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(
+                @Advice.This AbstractFetcherThread fetcher,
+                @Advice.Argument(0) TopicPartition partition,
+                @Advice.Argument(2) int leaderEpoch,
+                @Advice.Argument(3) FetchResponseData.PartitionData answer) {
+            return MirrorHooks.beforeFollowerAppend(fetcher, partition, leaderEpoch, answer);
+        }
+
+        @Advice.OnMethodExit
+        static void exit(@Advice.Enter boolean skipped, @Advice.Return(readOnly = false) Option<?> appended) {
+            appended = skipped ? Option.empty() : appended;
+        }
+    }
+
+    static final class MoveLog {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.This Partition partition) {
+            MirrorHooks.beforeMove(partition);
         }
     }
 

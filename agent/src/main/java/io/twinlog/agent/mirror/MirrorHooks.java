@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import kafka.cluster.Partition;
 import kafka.network.Acceptor;
+import kafka.server.AbstractFetcherThread;
 import kafka.server.OffsetTruncationState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -100,6 +101,9 @@ public final class MirrorHooks {
     public static void afterTruncation(UnifiedLog log, Optional<Integer> lastEpoch, boolean droppedRecords) {
         if (linkOf(log.topicPartition()) != null) {
             Truncations.after(log, lastEpoch, droppedRecords);
+            if (droppedRecords) {
+                mirror().gaps.truncated(log);
+            }
         }
     }
 
@@ -113,6 +117,24 @@ public final class MirrorHooks {
                 .map(partition -> Truncations.followerOffset(broker, partition.localLogOrException(), stock.offset()))
                 .map(offset -> new OffsetTruncationState(offset, stock.truncationCompleted()))
                 .orElse(stock);
+    }
+
+    /** Returns whether Kafka must not append the answer. */
+    public static boolean beforeFollowerAppend(
+            AbstractFetcherThread fetcher,
+            TopicPartition name,
+            int leaderEpoch,
+            FetchResponseData.PartitionData answer) {
+        Link link = linkOf(name);
+        return link != null && mirror().followers.beforeAppend(link, fetcher, name, leaderEpoch, answer);
+    }
+
+    public static void beforeMove(Partition partition) {
+        var current = partition.log();
+        var future = partition.futureLog();
+        if (current.isDefined() && future.isDefined()) {
+            mirror().gaps.copy(current.get(), future.get());
+        }
     }
 
     /** The end of the range that the cleaner may take. */

@@ -5,7 +5,9 @@ import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.store.Json;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +16,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
+import org.slf4j.LoggerFactory;
 
 /**
  * Guards the copying of a compacted log from nothing. Part of such a copy is no state that the log ever had, since a
@@ -25,10 +30,22 @@ final class Refills {
 
     private final Broker broker;
     private final Absences absences;
+    private final InheritedGaps gaps;
     /** The absent followers that have been told of each log's last emptying. */
     private final Map<PartitionId, Told> told = new ConcurrentHashMap<>();
 
-    record Refill(long wholeAt) {}
+    /** @param lastEpoch of the source's record before that offset */
+    record Refill(long wholeAt, int lastEpoch) {
+        static Refill from(SourceLogs.SourceLog source) {
+            long end = source.highWatermark();
+            return new Refill(end, source.log().lineage().position(end).leaderEpoch());
+        }
+
+        /** Otherwise an unclean election has discarded records on which the copied gaps may rely. */
+        boolean isReachableIn(Lineage source) {
+            return wholeAt <= source.end() && source.position(wholeAt).leaderEpoch() == lastEpoch;
+        }
+    }
 
     private record Told(int localEpoch, List<Integer> followers) {}
 
@@ -41,7 +58,8 @@ final class Refills {
         FETCH
     }
 
-    Refills(Broker broker, Absences absences) {
+    Refills(Broker broker, Absences absences, InheritedGaps gaps) {
+        this.gaps = gaps;
         this.broker = broker;
         this.absences = absences;
     }
@@ -50,11 +68,16 @@ final class Refills {
         return PREFIX + id.topic() + "." + id.index();
     }
 
+    private static PartitionId partition(String key) {
+        String[] parts = key.split("\\.", 3);
+        return new PartitionId(UUID.fromString(parts[1]), Integer.parseInt(parts[2]));
+    }
+
     static Optional<Refill> stored(LinkView view, Link link, PartitionId id) {
         return view.attachment(link.name(), key(id), Refill.class);
     }
 
-    private Optional<Refill> stored(Link link, Leader leader) {
+    Optional<Refill> stored(Link link, Leader leader) {
         return stored(broker.view(), link, leader.id());
     }
 
@@ -76,10 +99,37 @@ final class Refills {
     }
 
     /** Blocks until it is stored how far each of these logs must get. */
-    synchronized void begin(Link link, Map<Leader, Long> sourceEnds) {
+    synchronized void begin(Link link, Map<Leader, Refill> sourceEnds) {
         Map<String, String> changes = new HashMap<>();
-        sourceEnds.forEach((leader, end) -> changes.put(key(leader.id()), Json.write(new Refill(end))));
+        sourceEnds.forEach((leader, end) -> changes.put(key(leader.id()), Json.write(end)));
         Attachments.store(broker, link, changes);
+    }
+
+    /** On every replica. A follower may have fetched all of a short log before it hears of the refill. */
+    void noteBegun(LinkView previous, LinkView view) {
+        for (Link link : view.links()) {
+            for (String name : link.phase().writerSide() ? Set.<String>of() : view.attachmentNames(link.name())) {
+                if (name.startsWith(PREFIX)) {
+                    PartitionId id = partition(name);
+                    stored(view, link, id)
+                            .filter(refill -> !stored(previous, link, id).equals(Optional.of(refill)))
+                            .ifPresent(refill -> noteBegun(view, id, refill));
+                }
+            }
+        }
+    }
+
+    private void noteBegun(LinkView view, PartitionId id, Refill refill) {
+        TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
+        try {
+            if (topic != null) {
+                Logs.partition(broker, new TopicPartition(topic.name(), id.index()))
+                        .ifPresent(local -> gaps.raise(local.localLogOrException(), refill.wholeAt()));
+            }
+        } catch (UncheckedIOException | KafkaException e) {
+            // A failing disk must not stop the metadata. No fetch goes on before the same write has succeeded.
+            LoggerFactory.getLogger(Refills.class).info("Could not note the refill of {}: {}", id, e.toString());
+        }
     }
 
     void emptied(Leader leader) {
@@ -87,7 +137,7 @@ final class Refills {
     }
 
     /** Blocks. For empty logs that are about to fetch from sources with these ends. */
-    Map<Leader, Step> prepare(Link link, Map<Leader, Long> sourceEnds) {
+    Map<Leader, Step> prepare(Link link, Map<Leader, Refill> sourceEnds) {
         Map<Leader, Step> steps = new HashMap<>();
         Map<Leader, List<Integer>> untold = new HashMap<>();
         for (Leader leader : sourceEnds.keySet()) {
@@ -109,7 +159,7 @@ final class Refills {
         }
         absences.noteEmptied(link, untold);
         untold.forEach((leader, absent) -> told.put(leader.id(), new Told(leader.localEpoch(), absent)));
-        Map<Leader, Long> fetching = new HashMap<>(sourceEnds);
+        Map<Leader, Refill> fetching = new HashMap<>(sourceEnds);
         fetching.keySet().removeIf(leader -> steps.get(leader) != Step.FETCH);
         begin(link, fetching);
         return steps;
@@ -130,7 +180,7 @@ final class Refills {
         }
         LinkView view = broker.view();
         for (String name : broker.isDriver() ? view.attachmentNames(link.name()) : Set.<String>of()) {
-            if (name.startsWith(PREFIX) && !isCopy(view, link, name.split("\\.", 3))) {
+            if (name.startsWith(PREFIX) && !isCopy(view, link, partition(name))) {
                 ended.put(name, "");
             }
         }
@@ -138,8 +188,7 @@ final class Refills {
     }
 
     /** A partition that waits for its cut still counts. */
-    private static boolean isCopy(LinkView view, Link link, String[] key) {
-        PartitionId id = new PartitionId(UUID.fromString(key[1]), Integer.parseInt(key[2]));
+    private static boolean isCopy(LinkView view, Link link, PartitionId id) {
         TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
         return topic != null && (Logs.isCopy(view, topic.name()) || view.awaitsCut(link, id));
     }

@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.link.Link;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -50,12 +51,25 @@ final class Truncations {
         }
     }
 
-    /** Where a follower must truncate to. If it compacted with what it now drops, it starts again. */
+    /** Where a follower must truncate to. If it was compacted with what it now drops, it starts again. */
     static long followerOffset(Broker broker, UnifiedLog log, long offset) {
         boolean spoilt =
                 (offset < log.activeSegment().baseOffset() || (log.config().compact && offset < log.logEndOffset()))
                         && UndoneCommits.spoil(
                                 log, Internals.cleanedBelow(broker).getOrDefault(log.topicPartition(), 0L), offset);
-        return spoilt ? Math.min(offset, log.logStartOffset()) : offset;
+        return spoilt || dropsInherited(broker, log, offset) ? Math.min(offset, log.logStartOffset()) : offset;
+    }
+
+    /**
+     * The bound may be too high, and an electable replica must not be emptied for nothing. Only the writer's unclean election
+     * or a rejoin can spoil one, and only on a standby. No compaction relies on what a cut drops.
+     */
+    private static boolean dropsInherited(Broker broker, UnifiedLog log, long offset) {
+        String topic = log.topicPartition().topic();
+        Link link = Logs.linkOf(broker.view(), topic);
+        boolean mirrored = link != null && link.phase().mirrors() && !link.releases(topic);
+        return offset < log.logEndOffset()
+                && broker.service(Mirror.class).gaps.below(log) > offset
+                && (mirrored || !Logs.mayBeElected(broker, log.topicPartition()));
     }
 }

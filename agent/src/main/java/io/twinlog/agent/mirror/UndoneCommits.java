@@ -32,7 +32,7 @@ final class UndoneCommits {
 
     /** Whether compaction may have relied on what a truncation drops: on a record, or on the marker of one that stays. */
     static boolean spoil(UnifiedLog log, long cleanedBelow, long offset) {
-        // A replica that was copied from a compacted one has no checkpoint to say so.
+        // Kafka writes the checkpoint only after it has replaced the segments.
         return cleanedBelow > offset
                 || (log.config().compact && Logs.hasHoleFrom(log, offset))
                 || (cleanedBelow > 0
