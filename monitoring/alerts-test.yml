@@ -150,6 +150,8 @@ tests:
       - {series: 'twinlog_sync_success_age_seconds{link="bad", job="east", kind="topics"}', values: 121+60x2}
       - {series: 'twinlog_sync_success_age_seconds{link="bad", job="west", kind="topics"}', values: 121+60x2}
       - {series: 'twinlog_sync_success_age_seconds{link="ok", job="west", kind="topics"}', values: 120x2}
+      # It has an alert of its own.
+      - {series: 'twinlog_sync_success_age_seconds{link="bad", job="west", kind="witness"}', values: 121+60x2}
     alert_rule_test:
       - {alertname: TwinlogRecoveryPointOld, eval_time: 1m45s}
       - alertname: TwinlogRecoveryPointOld

@@ -67,7 +67,7 @@ groups:
           summary: "The recovery point of link {{ $labels.link }} is {{ $value | humanizeDuration }} old."
           description: "A failover would drop the transactions since. Look for an offline or slow partition."
       - alert: TwinlogSyncStale
-        expr: max by (link, kind) (twinlog_sync_success_age_seconds) > 120
+        expr: max by (link, kind) (twinlog_sync_success_age_seconds{kind!~"peer|witness"}) > 120
         for: 2m
         labels: {severity: warning}
         annotations:
