@@ -116,6 +116,10 @@ final class DrillSteps {
                 description = "How long to run after the warm-up.")
         Duration length;
 
+        @Option(names = "--until", paramLabel = "FILE", description = "Stop sooner, once this file exists.")
+        @Nullable
+        Path until;
+
         @Option(
                 names = "--at",
                 paramLabel = "INSTANT",
@@ -142,6 +146,7 @@ final class DrillSteps {
                             choice.seed,
                             Optional.ofNullable(at),
                             length,
+                            Optional.ofNullable(until),
                             this::narrate);
             output.result(Map.of("evidence", dir.toString()), () -> "The recording is in " + dir + ".");
         }

@@ -18,6 +18,7 @@ import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Installation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,13 +42,18 @@ public final class ManualDrill {
         workspace = new Workspace(dir);
     }
 
-    /** Runs one shard of the load, with probes after the steady part, and then reads to the end. */
+    /**
+     * Runs one shard of the load, with probes after the steady part, and then reads to the end.
+     *
+     * @param until a file that ends the load early once it exists
+     */
     public void load(
             Bootstraps addresses,
             Shard shard,
             long seed,
             Optional<Instant> measureFrom,
             Duration length,
+            Optional<Path> until,
             Consumer<String> narrator)
             throws IOException, InterruptedException {
         Drill.requireEmpty(workspace.shard(shard));
@@ -64,7 +70,10 @@ public final class ManualDrill {
             TimeUnit.SECONDS.sleep(Math.min(layout.profile().steadyS(), length.toSeconds()));
             load.probe(true);
             narrator.accept("Probes are running: flips can be timed from now on.");
-            Clock.sleepUntil(startUs + length.toNanos() / 1_000);
+            long limitUs = startUs + length.toNanos() / 1_000;
+            while (Clock.nowUs() < limitUs && until.filter(Files::exists).isEmpty()) {
+                Clock.sleepUntil(Math.min(limitUs, Clock.nowUs() + Clock.SECOND_US));
+            }
             long endUs = Clock.nowUs();
             narrator.accept("Stopping the load and reading both clusters to the end.");
             load.finish();
