@@ -25,11 +25,17 @@ call, a field or a constant goes. It cannot see a change of meaning, or of a han
 
 ## The real upgrade
 
-`system-tests/by-hand/pair upgrade` runs on a secured 2 x 3 pair under the drill's load and checker. It flips five times
-with half of one cluster upgraded, three more with one cluster on each release, and once at the end. Two of the nine
-commands are failovers, to the half-upgraded cluster and to the one on 0.1.0, and two are rejoins.
+`system-tests/by-hand/pair upgrade` runs on a secured 2 x 3 pair under the drill's load and checker. It has five switchovers
+and three failovers, each with its rejoin: to a cluster on 0.1.0, to a half-upgraded one, and from that one, which returns
+upgraded. An 0.1.0 broker that was started after an upgrade was refused with `UNSUPPORTED_VERSION`.
 
-Its first two complete runs kept every promise. Another stopped at the rejoin of the cluster on 0.1.0, with the log lines of that
-release's stalled coordinator; so the manual says to upgrade an old writer before its rejoin. One more failed the progress
-rule alone: its load had been shortened to 380 s, and ended before the last switchover. An 0.1.0 broker that was started
-after an upgrade was refused with `UNSUPPORTED_VERSION`.
+The first script passed three runs of five:
+
+| Failure | Cause | Now |
+|---|---|---|
+| The rejoin of the cluster on 0.1.0 never ended | It had the log lines of that release's [stalled coordinator](coordinator-loads.md), which 0.2.0 mends | The manual says to upgrade an old writer before its rejoin, and the script does so |
+| The progress rule | The load ran for a fixed time, and ended before the last switchover | The load ends when the steps are done |
+
+The present script's first complete run kept every promise. In its last failover, 50 s after the one before, three of ten transactional producers
+got no metadata for 13, 19 and 30 s. They had last had it just after the earlier failover, when a writer lists one broker of the
+other cluster. The slowest moved only once the dead region was back. Why they did not turn to that one broker is not known.
