@@ -51,13 +51,28 @@ a partition, and a standby that lost power whole. All six commands succeeded. Th
 
 ## The run on one machine
 
-`kestrel-local` ran once, at 3bd1951, with a load average of about 100 on 32 cores and a build beside it. The switchover took 20.9 s. Commits then
-fell from 420 in ten seconds to 3 over a minute, and came back just after the coordinators had timed 137 transactions out. Only about 1,900 of
-the sends in that time waited over 30 s, in 1,475 partitions, so no broker had stopped, and the brokers' logs are nearly empty.
+The first `kestrel-local` failed: 20 s after its switchover nearly all transactional producers stalled for 70 s, and 137 transactions timed out. The
+brokers' logs were nearly empty, and most plain sends went on. We suspected the renewal of transactional IDs, and the load's own process.
+Counting settled it. That process held 14,090 descriptors before the flip and its limit of 20,000 from 25 s after, since each of 800 stock clients
+keeps its sockets to the old cluster while it opens those to the new one. A fenced producer closes its sockets, which is why the stall ended.
 
-The guess is the load's own process, which may open 20,000 files. It holds 800 stock clients, each with connections to both clusters after a flip, and
-a fenced producer closes its sockets, which would explain the recovery. Nobody counted them, so the next run should. A fault in Twinlog is not ruled out:
-`kestrel-stock` had a commit wait of 61 s on separate machines.
+| Cure | Verdict |
+|---|---|
+| Have clients close idle connections sooner | The flip targets are for default settings |
+| Fewer stock clients | The 500 transactional ones are what the profile is for |
+| Share the load among processes (`load_processes`) | Chosen. The first of three peaks at 7,640 |
+
+The next run filled the disk during its rejoin, with 74 GB. The profile's rate was meant to be what stock Kafka holds at half the CPU, so we looked
+for that rate, with one cluster of ten brokers, no agent and the same clients:
+
+| MB/s | Records a second | Cores a broker | Busy cores of 32 |
+|---|---|---|---|
+| 1 | 500 | 2.2 to 2.5 | 25 to 28 |
+| 20 | 10,000 | 2.1 | 25 to 26 |
+
+There is no such rate. 500 transactional producers and 3,000 committing groups keep all 90 fetch loops of the followers turning, and each turn looks at
+about 270 partitions. The profile kept its 10,000 records a second and made them smaller. So its times are those of a machine with 200 to 300
+runnable threads, where a command's JVM takes 1.4 to 3.9 s to start. The failover is the fastest flip there, because half the brokers are dead.
 
 ## Wrong guesses
 
