@@ -170,8 +170,10 @@ final class LinkMirror {
         }
         if (!unheard.isEmpty() && now - relocatedNanos > RELOCATE_NANOS && relocating.compareAndSet(false, true)) {
             relocatedNanos = now;
-            CompletableFuture.runAsync(
-                            () -> relocate(link, unheard), broker.threads().workers())
+            // Unlike runAsync, this also completes if no worker is free.
+            CompletableFuture.completedFuture(link)
+                    .thenAcceptAsync(
+                            same -> relocate(same, unheard), broker.threads().workers())
                     .whenComplete((done, failure) -> relocating.set(false));
         }
         return calm;
