@@ -107,9 +107,11 @@ public final class Topics {
                             .filter(nodes -> nodes.size() == survivorCount)
                             .isPresent(),
                     () -> "The controller never fenced the killed brokers; see its log.");
-            for (int topic = 0; topic < layout.profile().topics(); topic++) {
-                Set<TopicPartition> partitions =
-                        layout.partitionsOf(topic).mapToObj(layout::name).collect(Collectors.toSet());
+            int all = layout.profile().partitions();
+            for (int from = 0; from < all; from += PARTITIONS_A_REQUEST) {
+                Set<TopicPartition> partitions = IntStream.range(from, Math.min(all, from + PARTITIONS_A_REQUEST))
+                        .mapToObj(layout::name)
+                        .collect(Collectors.toSet());
                 Await.until(
                         LIMIT,
                         () -> answer(admin.electLeaders(ElectionType.UNCLEAN, partitions)
