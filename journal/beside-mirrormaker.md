@@ -96,7 +96,7 @@ Not measured: a delay between the sites, TLS, real disks, transactions, and seve
 
 ## Longer runs, which did not finish
 
-The benchmark now deletes each step's records once they are checked, and has a fifth pair, Twinlog at 150 ms between
+The benchmark now deletes each step's records once they are checked, which [frees less than we thought](#deleting-records-frees-no-space), and has a fifth pair, Twinlog at 150 ms between
 requests, to compare at equal lag. Three runs of five pairs with a 5 GB backlog all ended without a word during the
 catch-ups, on a machine with 125 GB. Memory is the likely cause, but we did not see it. So the default is four pairs and 2 GB.
 
@@ -125,3 +125,33 @@ turn on an idle machine of the kind above, each with its own benchmark, `--round
 
 No slowdown shows: the medians are 2.88 and 2.89. A small one could hide in this spread, and 0.2.0 was warmer, though both
 had three catch-ups of 1 GB first. The steady rows of 0.1.0 come from cold windows of 1 s, so they measure no gain.
+
+## Against the baseline, with longer windows
+
+The [baseline](baseline.md) and aaebd12 ran in turn, each with its own benchmark: 45 s of warm-up, two steady windows of 15 s, two catch-ups of 1.5 GB
+and a failover. The newer benchmark also warms its readers, and reads every copy between steps. The ratios are in
+[the performance page](../docs/performance.md#beside-mirrormaker-2). The host took much CPU away from the baseline's first run.
+
+| Twinlog, by run | Baseline | aaebd12 |
+|---|---|---|
+| The standby's steady cores | 2.94, 2.56; 2.37, 2.18; 2.48, 2.48 | 1.53, 1.45; 1.43, 1.36; 1.31, 1.14 |
+| The writer's, over stock Kafka's | 0.55, 0.57; 0.66, 0.40; 0.75, 0.74 | 0.76, 0.53; 0.50, 0.47; 0.45, 0.35 |
+| Produce p99, ms | 100, 43; 33, 34; 38, 36 | 33, 32; 31, 30; 32, 29 |
+| Stock Kafka's | 35, 47; 29, 30; 30, 30 | 28, 30; 29, 29; 28, 29 |
+| Lag p99, and the worst partition's, ms | 50, 74; 46, 73; 46, 67 | 35, 54; 34, 51; 35, 53 |
+| Catch-up, MB/s | 1,062, 1,033; 1,434, 1,879; 1,449, 2,072 | 1,699, 1,405; 1,610, 2,027; 1,626, 2,118 |
+| Until its first record, ms | 187 to 286 | 89 to 116 |
+
+- **The miss in produce p99 looks like warm-up.** With 15 s of it the ratio was 1.16 to 1.43, and with 45 s it is 1.06 to 1.11. The second window of aaebd12 was the better one in each run.
+- **Steady CPU against batched MirrorMaker fell from 1.06 to 0.62, and still misses 0.5.** Of the 1.9 cores that Twinlog adds, about 1.3 are the standby's, which
+  replicates on every 20 ms beat. Two designs went at that: [cheaper follower fetches](twin-leaders.md), which is in these figures, and a 150 ms beat, which has only
+  the cold trial above. The profile by thread is that of 0.1.0. A beat between the two was not measured.
+- **Catch-up missed 2.5 in all three runs,** and is no faster than the baseline's beyond the noise. The earlier 2.89 came from a backlog of 2 GB and a MirrorMaker that
+  ran at 680 to 780 MB/s; here it reached 880. A catch-up of many seconds has still not been timed.
+- Twinlog's groups re-read and skipped nothing in all six runs. MirrorMaker's re-read 600 to 9,200 records.
+
+## Deleting records frees no space
+
+The newer benchmark left 21 to 22 GB of memory free, and the baseline's, which deletes nothing, 27 to 32. Kafka's code explains it: after
+`deleteRecords` it removes a segment only once there is a later one, and hardly any partition here fills its first. So a run needs room for all that it sends, which is
+probably what ended the five-pair runs. Lowering `retention.ms` for a moment would roll and remove the last segment too; that is not built.
