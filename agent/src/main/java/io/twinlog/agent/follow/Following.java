@@ -45,6 +45,7 @@ public final class Following implements Component {
     private final Dismissals dismissals;
     private final Directions directions;
     private final StaleCoordinators staleCoordinators;
+    private final EarlyWrites earlyWrites = new EarlyWrites();
     private final Map<UUID, Watch> watches = new ConcurrentHashMap<>();
 
     public Following(Broker broker) {
@@ -114,6 +115,14 @@ public final class Following implements Component {
         }
         if ((route == Route.HERE || route == Route.PEER)
                 && staleCoordinators.failEveryOther(request, link, watch(link).peer())) {
+            return true;
+        }
+        if (isFailingOver(link)) {
+            earlyWrites.note(request, link);
+        } else if (earlyWrites.mayBeAbandoned(request, link)) {
+            // An error would let in the requests that are queued behind it. A client that is still there sends all
+            // again.
+            dismissals.hangUp(request);
             return true;
         }
         if (route.servesReads()) {

@@ -99,13 +99,28 @@ final class Wire implements AutoCloseable {
         return Errors.forCode(produce(topic, records, data).errorCode());
     }
 
-    private PartitionProduceResponse produce(String topic, MemoryRecords records, ProduceRequestData data) {
+    /** Sends a first batch of each producer on one connection, and leaves without waiting for an answer. */
+    static void abandon(String address, String topic, long... producerIds) {
+        try (KafkaConnection connection = KafkaConnection.open(Endpoint.parse(address), Dialer.of(Map::of), TIMEOUT)) {
+            for (long producerId : producerIds) {
+                MemoryRecords records = MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, producerId, (short) 0, 0, new SimpleRecord(TIMESTAMP, new byte[1]));
+                connection.send(request(topic, records, new ProduceRequestData().setAcks((short) -1)), TIMEOUT);
+            }
+        }
+    }
+
+    private static ProduceRequest request(String topic, MemoryRecords records, ProduceRequestData data) {
         data.setTimeoutMs(20_000);
         data.topicData()
                 .add(new TopicProduceData()
                         .setName(topic)
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
-        ProduceResponse response = (ProduceResponse) send(leader(topic, 0), new ProduceRequest(data, PRODUCE_BY_NAME));
+        return new ProduceRequest(data, PRODUCE_BY_NAME);
+    }
+
+    private PartitionProduceResponse produce(String topic, MemoryRecords records, ProduceRequestData data) {
+        ProduceResponse response = (ProduceResponse) send(leader(topic, 0), request(topic, records, data));
         return response.data()
                 .responses()
                 .iterator()
