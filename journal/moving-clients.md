@@ -77,6 +77,31 @@ It broke two things, both found by drills within the hour:
   coordinator. It is the sleep described in [transactional-ids.md](transactional-ids.md). Waking them left such a wait in 4 of 12
   failovers, so their writes are now refused instead of kept: a retry goes out only once that queue is empty. Then none of 12 had one.
 
+## A write whose client had left
+
+Seed 73103 of `chaos-small` found two records in the new writer's log that the rejoin had reported as lost, each once and at a lower offset than its
+acknowledgement gave. The frozen writer had woken with lease left. The producer had sent both to the promoting cluster, given that connection up, and
+had them acknowledged by the old writer. Three seconds later the link opened, and the waiting request was run. Nothing came back from the suffix, and
+the log had no duplicate, but an application that sends again what the report calls lost would have paid twice. So we took the checker's side.
+
+| Option | Verdict |
+|---|---|
+| Answer the waiting write with a retriable error | The requests queued behind it on the socket would still be run |
+| See whether the client is still there | Kafka does not read a socket that has a request outstanding, and a close lies behind the queued bytes |
+| Refuse writes during the promotion, or name no leader until the open | Sound, but gives back what waiting gained, and the Java client backs off for up to a second. Not built |
+| Close the connection when the link opens | Chosen. Only for a failover, and only for writes outside transactions that want an answer |
+
+`AbandonedWritesIT` stages it: before the change both the waiting write and the one behind it were stored. Failovers in turn, on an otherwise idle
+32-core machine (`wide` with 1,000 partitions, 20 open transactions, 2 MB/s and a 60 ms round trip), in seconds:
+
+| | Flip time | The median partition's first write |
+|---|---|---|
+| The write is run | 4.90, 4.51, 4.83 | 3.56, 3.57, 3.37 |
+| The connection is closed | 5.21, 4.70, 4.09 | 3.92, 3.91, 3.73 |
+
+So it costs most partitions a third of a second. What a second handshake costs 20,000 producers over TLS was not measured. A write that the network
+itself holds back from before the old lease ends until after the open can still be stored.
+
 ## Never forgetting the standby
 
 A Java client with default settings that knows no broker of the other cluster is stranded for up to five minutes. Drills found two

@@ -70,8 +70,8 @@ for that rate, with one cluster of ten brokers, no agent and the same clients:
 | 1 | 500 | 2.2 to 2.5 | 25 to 28 |
 | 20 | 10,000 | 2.1 | 25 to 26 |
 
-There is no such rate. 500 transactional producers and 3,000 committing groups keep all 90 fetch loops of the followers turning, and each turn looks at
-about 270 partitions. The profile kept its 10,000 records a second and made them smaller. So its times are those of a machine with 200 to 300
+There is no such rate. We blamed the followers' 90 fetch loops, which turn as fast as they can, and slowed them (`replica.fetch.min.bytes` of 1 MB,
+`replica.fetch.wait.max.ms` of 50). The machine stayed full and the switchover took 17.1 s, so that was not it, or not alone. The profile kept its 10,000 records a second and made them smaller. So its times are those of a machine with 200 to 300
 runnable threads, where a command's JVM takes 1.4 to 3.9 s to start. The failover is the fastest flip there, because half the brokers are dead.
 
 ## Wrong guesses

@@ -91,7 +91,7 @@ final class Pair implements AutoCloseable {
                 .jvmOption("-XX:CICompilerCount=4")
                 .setting("num.network.threads", "3")
                 .setting("num.io.threads", "8")
-                // So that discarded records free their space at once.
+                // So that discarded segments free their space at once.
                 .setting("log.initial.task.delay.ms", "1000")
                 .setting("log.retention.check.interval.ms", "1000")
                 .setting("log.segment.delete.delay.ms", "500");
@@ -225,7 +225,7 @@ final class Pair implements AutoCloseable {
         }
     }
 
-    /** Makes room, so that a long run needs no more than its largest step. */
+    /** Frees only the segments that Kafka has rolled, so a run still needs room for most of what it writes. */
     void checkAndDiscard() {
         if (mirrors()) {
             checkCopy();
