@@ -40,4 +40,14 @@ Both commits were slower in the second series, which had a shorter warm-up and a
 
 **The newer commit's lag was worse in all three pairs,** and we do not know why. The figure is one partition's p99 over 15 s, taken by a cold consumer on a full
 machine, and two more JVMs were compiling beside it. With one load process and a longer warm-up it was half as much, but the baseline has no figure from that series. At 600 partitions on a
-machine with CPU to spare, the newer code [has the lower lag](beside-mirrormaker.md#against-the-baseline-with-longer-windows). A regression with many partitions is not ruled out.
+machine with CPU to spare, the newer code [has the lower lag](beside-mirrormaker.md#against-the-baseline-with-longer-windows).
+
+A third series had one load process on both commits, 30 s of warm-up, 20 s steady and no flip. It shows no regression in steady running. Whether the
+difference above came from the load's processes or from the seconds after a flip is still not known.
+
+| ms | Baseline | 4ad68db |
+|---|---|---|
+| `lag_ms` | 963, 568, 561 | 429, 473, 270 |
+| `recovery_point_age_ms` | 6,799, 5,128, 4,489 | 932, 769, 569 |
+| Produce p99 | 554, 473, 386 | 407, 288, 209 |
+| Commit p99 | 4,000, 2,552, 1,954 | 2,086, 1,375, 814 |

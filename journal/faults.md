@@ -39,9 +39,15 @@ Each round took new seeds of `chaos-small`, chosen beforehand, on the commit tha
 | 659fd43 | 26 of 30 | 8 of 10 | A producer was fenced as its coordinator moved (2); [a deleted key came back](a-cleaner-that-resumes.md); a failover that had succeeded was reported as refused; [duplicates after an unclean election](sequence-gaps.md); a log line of Kafka's |
 | 84a43b1 | 28 of 30 | 6 of 6 | [A lost abort](compaction-and-unclean-elections.md#the-same-for-an-abort) made replicas differ; a follower logged a corrupt record |
 | ad8d3d9 | 30 of 30 | 3 of 3 | |
+| 69dfbd9, with a stricter checker | 3 of 4 | | [A write whose client had left](moving-clients.md#a-write-whose-client-had-left) was stored at a failover |
+| 4ad68db | 5 of 5 | 3 of 3 | |
 
 The last round does not show that no fault is left. Several of those above struck once in 30 to 100 runs, and the corrupt record's cause is still there.
 Most wrong answers needed an unclean election on the writer, so ten runs of nothing else found more than thirty mixed ones.
+
+`chaos` itself passed seeds 1101 and 1102 at 0888929 and 996bfbd. Seed 1103 ran beside the second, and we stopped it when the machine's memory ran out, so two
+at once do not fit. At 4ad68db, 73114 passed and 73109 failed: a coordinator stored a version 1 producer's new epoch just as it was being stopped, and the next
+one fenced the retry. Kafka does not store the previous epoch. That is read from its log and code, and was not tried without the agent.
 
 The refused failover was the command's mistake. The driver's disk was wiped before it had answered, the next driver finished the flip, and the repeated
 order met a cluster that was already the writer. An ID in the order would tell it from a command to the wrong cluster, but needs a change to what is stored.

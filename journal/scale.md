@@ -74,6 +74,12 @@ There is no such rate. We blamed the followers' 90 fetch loops, which turn as fa
 `replica.fetch.wait.max.ms` of 50). The machine stayed full and the switchover took 17.1 s, so that was not it, or not alone. The profile kept its 10,000 records a second and made them smaller. So its times are those of a machine with 200 to 300
 runnable threads, where a command's JVM takes 1.4 to 3.9 s to start. The failover is the fastest flip there, because half the brokers are dead.
 
+Samples of one broker a side, about 600 and 700 in 25 s, put 48% of the writer's Java time in answering fetches and 19% in its followers' own. On the
+standby those were 38% and 27%. They do not tell a follower's fetch from a consumer's.
+
+The first `kestrel-unclean` gave 20,168 fatal errors, because the drill ordered the election one topic at a time. That took 54 s, and kept the killed
+brokers down beyond the producers' 120 s. It now orders a thousand partitions at a time. The second run still timed 175 transactions out, in a fault of 93 s.
+
 ## Wrong guesses
 
 - That the brokers were short of CPU at full size. Kafka's fetch loops take what CPU there is and batch more when there is less, so 60%
