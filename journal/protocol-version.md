@@ -36,7 +36,8 @@ The first script passed three runs of five:
 | The rejoin of the cluster on 0.1.0 never ended | It had the log lines of that release's [stalled coordinator](coordinator-loads.md), which 0.2.0 mends | The manual says to upgrade an old writer before its rejoin, and the script does so |
 | The progress rule | The load ran for a fixed time, and ended before the last switchover | The load ends when the steps are done |
 
-Both complete runs of the present script kept every promise. But in the last failover of each, about 50 s after the one before,
+That change also left only standbys to be restarted, which a review noticed; one broker is now upgraded while its cluster writes. Two runs before that and
+one after kept every promise. The third had a commit wait of 30 s, which we did not trace. In the last failover of the first two, about 50 s after the one before,
 three or four of ten transactional producers got no metadata for 13 to 30 s, and the slowest moved only once the dead region was back.
 They had last had it just after the earlier failover, from the half-upgraded cluster. A broker on 0.1.0 then lists none of the other
 cluster's, where 0.2.0 lists one. That fits, but the runs do not record which broker had answered.
