@@ -2,36 +2,17 @@ package io.twinlog.agent.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.agent.TestLogs;
+import io.twinlog.agent.WithLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.server.util.KafkaScheduler;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class InheritedGapsTest {
-    private final KafkaScheduler scheduler = new KafkaScheduler(1);
+class InheritedGapsTest extends WithLog {
     private final InheritedGaps gaps = new InheritedGaps();
-    private UnifiedLog log;
-
-    @BeforeEach
-    void open(@TempDir Path folder) throws IOException {
-        scheduler.startup();
-        log = TestLogs.create(folder, scheduler);
-    }
-
-    @AfterEach
-    void close() throws InterruptedException {
-        scheduler.shutdown();
-        log.close();
-    }
 
     @Test
     void onlyAGapRaisesTheBoundWhichOutlastsARestart() {

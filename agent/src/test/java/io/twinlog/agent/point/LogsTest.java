@@ -2,39 +2,17 @@ package io.twinlog.agent.point;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.agent.TestLogs;
-import java.io.IOException;
-import java.nio.file.Path;
+import io.twinlog.agent.WithLog;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.server.util.KafkaScheduler;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LogsTest {
+class LogsTest extends WithLog {
     private static final SimpleRecord RECORD = new SimpleRecord(new byte[1]);
-
-    private final KafkaScheduler scheduler = new KafkaScheduler(1);
-    private UnifiedLog log;
-
-    @BeforeEach
-    void open(@TempDir Path folder) throws IOException {
-        scheduler.startup();
-        log = TestLogs.create(folder, scheduler);
-    }
-
-    @AfterEach
-    void close() throws InterruptedException {
-        scheduler.shutdown();
-        log.close();
-    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 62, 63, 64, 1_000})

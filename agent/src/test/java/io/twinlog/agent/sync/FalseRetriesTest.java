@@ -2,39 +2,18 @@ package io.twinlog.agent.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.agent.TestLogs;
+import io.twinlog.agent.WithLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.server.util.KafkaScheduler;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class FalseRetriesTest {
+class FalseRetriesTest extends WithLog {
     private static final long PRODUCER = 5;
-
-    private final KafkaScheduler scheduler = new KafkaScheduler(1);
-    private UnifiedLog log;
-
-    @BeforeEach
-    void open(@TempDir Path folder) throws IOException {
-        scheduler.startup();
-        log = TestLogs.create(folder, scheduler);
-    }
-
-    @AfterEach
-    void close() throws InterruptedException {
-        scheduler.shutdown();
-        log.close();
-    }
 
     @Test
     void aRetryHasTheSameRecordsAndTimesWhateverItsCompression() throws IOException {
