@@ -183,7 +183,7 @@ class OperationsIT {
             assertThat(exported(west)).containsExactlyInAnyOrderElementsOf(lost);
             brokers.forEach(sandbox::launch);
             brokers.forEach(sandbox::start);
-            List.of(east, west).forEach(OperationsIT::awaitInSync);
+            List.of(east, west).forEach(Site::awaitInSync);
         }
 
         assertBothHold(rolled, written);
@@ -262,7 +262,7 @@ class OperationsIT {
         partitions.forEach(partition -> assertThat(west.read(partition)).isEqualTo(suffix));
         away.forEach(sandbox::launch);
         away.forEach(sandbox::start);
-        awaitInSync(west);
+        west.awaitInSync();
         return rejoin.join();
     }
 
@@ -272,14 +272,6 @@ class OperationsIT {
                 .stdout()
                 .lines()
                 .toList();
-    }
-
-    private static void awaitInSync(Site site) {
-        eventually()
-                .until(() -> site.describeAll().values().stream()
-                        .flatMap(topic -> topic.partitions().stream())
-                        .allMatch(partition ->
-                                partition.isr().size() == partition.replicas().size()));
     }
 
     private static List<TopicPartition> create(Site site, String topic, int partitions) {

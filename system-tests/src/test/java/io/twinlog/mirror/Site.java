@@ -172,6 +172,15 @@ record Site(Sandbox sandbox, String name) {
         return admin(admin -> admin.describeTopics(names).allTopicNames());
     }
 
+    /** Until then, a broker that is stopped may be the only one that could lead some internal partition. */
+    void awaitInSync() {
+        eventually()
+                .until(() -> describeAll().values().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .allMatch(partition ->
+                                partition.isr().size() == partition.replicas().size()));
+    }
+
     /** Moves each replica to a log directory of its broker. */
     void moveReplicas(Map<TopicPartitionReplica, String> moves) {
         admin(admin -> admin.alterReplicaLogDirs(moves).all());

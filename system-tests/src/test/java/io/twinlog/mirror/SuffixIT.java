@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
@@ -146,10 +147,7 @@ class SuffixIT {
                 .all());
         sandbox.heal(Sandbox.EAST);
         sandbox.start(Sandbox.EAST);
-        eventually()
-                .until(() -> east.describe(ledger).isr().size() == 2
-                        && east.describe(idle).isr().size() == 2
-                        && east.describe(open).isr().size() == 2);
+        east.awaitInSync();
         sandbox.stop("east/103");
         JsonNode foretold = east.twinlog("rejoin", "--dry-run");
 
@@ -180,5 +178,24 @@ class SuffixIT {
         east.write(open, List.of("later=1"));
         assertThat(east.read(open)).endsWith("kept4=4", "later=1");
         eventually().untilAsserted(() -> assertThat(west.read(open)).endsWith("kept4=4", "later=1"));
+    }
+
+    @Test
+    @Order(7)
+    void aRejoinNamesThePartitionThatItWaitsForAndEndsOnceThatHasALeader() {
+        east.awaitInSync();
+        sandbox.awaitPromotable(Sandbox.WEST);
+        west.twinlog("failover");
+        sandbox.stop("east/101");
+
+        var rejoin = CompletableFuture.supplyAsync(() -> east.twinlog("rejoin"));
+
+        eventually()
+                .untilAsserted(() -> assertThat(east.twinlog("status").toString())
+                        .contains("no broker leads offline-0; start the brokers that hold them"));
+        assertThat(rejoin).isNotDone();
+        sandbox.start("east/101");
+        rejoin.join();
+        eventually().untilAsserted(() -> assertThat(east.read(offline)).endsWith("kept4=4", "later=1"));
     }
 }

@@ -4,6 +4,7 @@ import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import java.util.List;
@@ -216,5 +217,16 @@ public final class Broker implements LocalCluster {
                                 LinkView.id(topic.id()),
                                 topic.partitions().size()))
                         .toList();
+    }
+
+    @Override
+    public List<String> leaderless() {
+        LinkView now = view;
+        return now.image().topics().topicsById().values().stream()
+                .filter(topic -> Internal.isInternal(topic.name()) || now.linkOfTopic(topic.name()) != null)
+                .flatMap(topic -> topic.partitions().entrySet().stream()
+                        .filter(partition -> !partition.getValue().hasLeader())
+                        .map(partition -> topic.name() + "-" + partition.getKey()))
+                .toList();
     }
 }

@@ -29,5 +29,8 @@ public interface LocalCluster {
     /** The topics that the link covers here, without shadows. */
     List<Topic> topics(String link);
 
+    /** The partitions without a leader that a flip may need: those of linked and of internal topics. */
+    List<String> leaderless();
+
     record Topic(String name, UUID id, int partitions) {}
 }

@@ -9,6 +9,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,10 +49,21 @@ final class Rounds {
                 return Done.DONE;
             }));
         }
-        Futures.all(answers)
-                .whenComplete((all, failure) -> outcome.completeExceptionally(
-                        failure != null ? failure : new NoAnswer("some partitions are not ready, or have no leader")));
+        Futures.all(answers).whenComplete((all, failure) -> {
+            if (!outcome.isDone()) {
+                outcome.completeExceptionally(failure != null ? failure : incomplete(site));
+            }
+        });
         return outcome;
+    }
+
+    /** A partition without a leader can hold a step up for good, and only an operator can end that. */
+    private static NoAnswer incomplete(Site site) {
+        List<String> leaderless = site.cluster.leaderless();
+        return new NoAnswer(
+                leaderless.isEmpty()
+                        ? "some partitions are not ready; 'twinlog status' says why"
+                        : "no broker leads " + Names.some(leaderless) + "; start the brokers that hold them");
     }
 
     /** Asks every live broker once, and fails if one of them does. */

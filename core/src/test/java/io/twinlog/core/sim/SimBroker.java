@@ -177,6 +177,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     }
 
     @Override
+    public List<String> leaderless() {
+        return List.of();
+    }
+
+    @Override
     public Set<Integer> liveBrokers() {
         return view.live();
     }
