@@ -307,6 +307,9 @@ enum Hook {
             "checkSequence",
             3,
             "producers.SequenceAdvice"),
+    /** Stores that a producer took its next epoch itself, so that the next coordinator does not fence its retry. */
+    EPOCH_BUMP(
+            "org.apache.kafka.coordinator.transaction.TransactionLog", "valueToBytes", 2, "producers.EpochBumpAdvice"),
     ;
 
     /** Stands for a constructor. */

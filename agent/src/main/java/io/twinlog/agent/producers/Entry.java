@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topics those in its open transaction
  * @param renewal null unless the producer ID was made for a returning producer, and is yet to be used
+ * @param bumped whether the log shows that the producer took this epoch itself, and has yet to use it
  */
 record Entry(
         String name,
@@ -27,7 +28,8 @@ record Entry(
         long updatedMs,
         TransactionVersion version,
         Set<String> topics,
-        @Nullable RenewalMark renewal) {
+        @Nullable RenewalMark renewal,
+        boolean bumped) {
 
     static Entry of(TransactionMetadata kafkas) {
         return kafkas.inLock(() -> new Entry(
@@ -43,14 +45,15 @@ record Entry(
                 kafkas.txnLastUpdateTimestamp(),
                 kafkas.clientTransactionVersion(),
                 kafkas.topicPartitions().stream().map(TopicPartition::topic).collect(Collectors.toSet()),
-                RenewalMark.decode(kafkas.txnStartTimestamp())));
+                RenewalMark.decode(kafkas.txnStartTimestamp()),
+                EpochBumps.isMarked(kafkas)));
     }
 
     static Entry renewed(String name, @Nullable Entry old, long newId, int timeoutMs, RenewalMark renewal) {
         TransactionVersion version = old == null ? TransactionVersion.TV_0 : old.version;
         long previousId = old == null ? -1 : old.id.producerId();
         var id = new TransactionalId(newId, previousId, (short) 0, State.EMPTY, version.supportsEpochBump(), null);
-        return new Entry(name, id, timeoutMs, System.currentTimeMillis(), version, Set.of(), renewal);
+        return new Entry(name, id, timeoutMs, System.currentTimeMillis(), version, Set.of(), renewal, false);
     }
 
     private static State state(TransactionState kafkas) {
@@ -64,7 +67,18 @@ record Entry(
     }
 
     Entry with(TransactionalId changed) {
-        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of(), null);
+        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of(), null, false);
+    }
+
+    /** The ID with the last epoch that its producer is sure to have heard of. */
+    TransactionalId surelyHeard() {
+        return new TransactionalId(
+                id.producerId(),
+                id.previousProducerId(),
+                (short) (bumped ? id.producerEpoch() - 1 : id.producerEpoch()),
+                id.state(),
+                id.epochPerTransaction(),
+                id.mark());
     }
 
     /** Only for an idle entry with a mark of either kind. */

@@ -147,7 +147,7 @@ public final class Handover implements Component {
                     ? coverage.coversCommit(
                             link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch())
                     : coverage.covers(link, partition, logged.offset(), logged.leaderEpoch());
-            TransactionalId id = last.id();
+            TransactionalId id = exact && survived ? last.id() : last.surelyHeard();
             return last.with(
                     aborted.contains(id.producerId()) ? id.abortedByCut(exact, survived) : id.carried(exact, survived));
         });

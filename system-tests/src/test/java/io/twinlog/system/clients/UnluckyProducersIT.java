@@ -54,6 +54,7 @@ class UnluckyProducersIT {
     private static final String SEQUENCES = "sequences";
     private static final String UNTOUCHED = "untouched";
     private static final String OFFLINE = "coordinator-offline";
+    private static final String BUMPED = "bumped";
     private static final String LAST_BROKER = EAST + "/103";
     private static final List<Errors> FENCED = List.of(Errors.PRODUCER_FENCED, Errors.INVALID_PRODUCER_ID_MAPPING);
     private static final int OLD_END = 4;
@@ -189,7 +190,20 @@ class UnluckyProducersIT {
             commit(transactors.start(id, 1), TRANSFERS, id);
             identities.put(id, west.describe(id));
         }
-        awaitTransfer(EAST, "unanswered-2");
+        transactors.start(BUMPED, 1);
+        TransactionDescription unheard = west.describe(BUMPED);
+        identities.put(BUMPED, unheard);
+        assertThat(west.renew(BUMPED, unheard.producerId(), unheard.producerEpoch(), 1)
+                        .epoch())
+                .isEqualTo(unheard.producerEpoch() + 1);
+        // A commit in the same partition of the transaction log shows when that epoch has crossed.
+        String neighbour = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(n -> "neighbour-" + n)
+                .filter(id -> west.transactionLog(id).equals(west.transactionLog(BUMPED)))
+                .findFirst()
+                .orElseThrow();
+        commit(transactors.start(neighbour, 2), TRANSFERS, "neighbour");
+        awaitTransfer(EAST, "neighbour");
         placeCoordinator(OFFLINE, List.of(103));
         sandbox.stop(LAST_BROKER);
         sandbox.awaitPromotable(EAST);
@@ -274,6 +288,27 @@ class UnluckyProducersIT {
                 .as("and another move")
                 .isIn(FENCED);
         commit(next, TRANSFERS, id + " next");
+    }
+
+    @Test
+    @Order(10)
+    void aProducerThatNeverHeardOfItsNextEpochOutlastsAFailoverAndAMoveButNoNewInstance() throws Exception {
+        TransactionDescription old = identities.get(BUMPED);
+        Wire.Given held = east.renew(BUMPED, old.producerId(), old.producerEpoch(), 1);
+        assertThat(held.error()).as("after the failover").isEqualTo(Errors.NONE);
+        Wire.Given lost = east.renew(BUMPED, held.producerId(), held.epoch(), 1);
+        assertThat(lost).isEqualTo(new Wire.Given(Errors.NONE, held.producerId(), held.epoch() + 1));
+
+        moveCoordinator(BUMPED);
+
+        assertThat(east.renew(BUMPED, held.producerId(), held.epoch(), 1)).isEqualTo(lost);
+        KafkaProducer<String, String> next = transactors.start(BUMPED, 1);
+        moveCoordinator(BUMPED);
+        assertThat(List.of(held, lost))
+                .allMatch(zombie -> east.renew(BUMPED, zombie.producerId(), zombie.epoch(), 1)
+                                .error()
+                        == Errors.PRODUCER_FENCED);
+        commit(next, TRANSFERS, "bumped next");
     }
 
     private void moveCoordinator(String id) {
