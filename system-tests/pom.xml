@@ -86,6 +86,7 @@
           <forkedProcessTimeoutInSeconds>1500</forkedProcessTimeoutInSeconds>
           <systemPropertyVariables>
             <twinlog.root>${maven.multiModuleProjectDirectory}</twinlog.root>
+            <twinlog.test.commandLimitSeconds>300</twinlog.test.commandLimitSeconds>
           </systemPropertyVariables>
         </configuration>
         <executions>

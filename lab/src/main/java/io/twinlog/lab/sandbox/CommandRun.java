@@ -11,7 +11,7 @@ import java.util.List;
 
 /** A finished run of the {@code twinlog} command, in a process of its own. */
 public record CommandRun(int exitCode, String stdout, String stderr) {
-    private static final Duration LIMIT = Duration.ofMinutes(15);
+    static final Duration LIMIT = Duration.ofMinutes(15);
 
     /** What the command printed with {@code --json}, whatever its exit code. */
     public JsonNode json() {
@@ -28,6 +28,10 @@ public record CommandRun(int exitCode, String stdout, String stderr) {
 
     /** Runs a command of a release, with nothing added to its arguments. */
     public static CommandRun of(Installation release, List<String> arguments) {
+        return of(release, arguments, LIMIT);
+    }
+
+    static CommandRun of(Installation release, List<String> arguments, Duration limit) {
         List<String> command = new ArrayList<>(List.of(Installation.java()));
         command.addAll(Launcher.SHORT_LIVED);
         command.addAll(release.commandLine());
@@ -39,7 +43,12 @@ public record CommandRun(int exitCode, String stdout, String stderr) {
                 new ProcessBuilder(command).redirectOutput(stdout.toFile()).redirectError(stderr.toFile());
         Process process = Disk.io(builder::start);
         try {
-            Await.until(LIMIT, () -> !process.isAlive(), () -> arguments + " did not end in time.");
+            Await.until(
+                    limit,
+                    () -> !process.isAlive(),
+                    () -> "%s did not end in time. %s"
+                            .formatted(arguments, Disk.io(() -> Files.readString(stderr)))
+                            .strip());
             return Disk.io(
                     () -> new CommandRun(process.exitValue(), Files.readString(stdout), Files.readString(stderr)));
         } finally {

@@ -26,6 +26,10 @@ public final class Sandbox implements AutoCloseable {
 
     private static final Duration PROMOTABLE_LIMIT = Duration.ofMinutes(2);
 
+    /** The system tests have little data, and so give up on a command sooner than a drill does. */
+    private static final Duration COMMAND_LIMIT =
+            Duration.ofSeconds(Long.getLong("twinlog.test.commandLimitSeconds", CommandRun.LIMIT.toSeconds()));
+
     /** All that a sandbox puts in its folder, and so all that it may delete. */
     private static final List<String> CONTENTS =
             List.of(EAST, WEST, WITNESS, "relay", "release", Security.FOLDER, Layout.FILE);
@@ -135,7 +139,7 @@ public final class Sandbox implements AutoCloseable {
         List<String> all = new ArrayList<>(List.of(arguments));
         all.addAll(List.of("--json", "--bootstrap-server", cluster(cluster).direct()));
         all.addAll(List.of("--command-config", commandConfig.toString()));
-        return CommandRun.of(release(), all);
+        return CommandRun.of(release(), all, COMMAND_LIMIT);
     }
 
     /** Runs a command that must succeed against a cluster, and returns its JSON. */
