@@ -160,8 +160,9 @@ class LinkStoreIT {
         east.write("orders", 0, 3);
         east.write("orders", 2, 6);
         sandbox.kill("east");
-        sandbox.heal("east");
         sandbox.twinlog("west", "failover");
+        // No sooner, or the relay would deliver what it has held back to fetches that are still waiting.
+        sandbox.heal("east");
         Uuid late = west.create("late", 2, Map.of());
         west.write("orders", 0, 1);
         sandbox.start("east");
