@@ -14,6 +14,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.awaitility.Awaitility;
 
 /** Reads a whole topic from one cluster's direct listeners, and counts the records of each transfer. */
 final class Reader implements AutoCloseable {
@@ -30,11 +31,13 @@ final class Reader implements AutoCloseable {
         settings.put("allow.auto.create.topics", false);
         settings.put("max.poll.records", 100_000);
         consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
-        Await.until(
-                Duration.ofSeconds(30),
-                () -> !consumer.partitionsFor(topic).isEmpty(),
-                () -> cluster + " has no topic " + topic + ".");
-        partitions = consumer.partitionsFor(topic).stream()
+        // A second question could go to a broker that has not heard of the topic yet.
+        List<PartitionInfo> found = Awaitility.await(topic + " on " + cluster)
+                .atMost(Duration.ofSeconds(30))
+                .pollDelay(Duration.ZERO)
+                .pollInSameThread()
+                .until(() -> consumer.partitionsFor(topic), answer -> !answer.isEmpty());
+        partitions = found.stream()
                 .map(PartitionInfo::partition)
                 .map(index -> new TopicPartition(topic, index))
                 .toList();
