@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.tools.attach.VirtualMachine;
+import io.twinlog.Brokers;
 import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Internal;
@@ -366,6 +367,7 @@ class LinkLifeIT {
                 .topicId("risky")
                 .get();
         west.awaitTopic("risky", id, 1);
+        Brokers.awaitTopic(sandbox, "west", "risky");
         List<Integer> replicas = west.describe("risky").partitions().get(0).replicas().stream()
                 .map(node -> node.id())
                 .toList();
@@ -405,6 +407,7 @@ class LinkLifeIT {
     @Test
     @Order(12)
     void aPlainBrokerJoinsOnlyAfterTheLastLinkIsGone() throws Exception {
+        Brokers.awaitInSync(sandbox, "west");
         sandbox.stop("west/203");
         sandbox.useAgent("west/203", false);
         sandbox.launch("west/203");

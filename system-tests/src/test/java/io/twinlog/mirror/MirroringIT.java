@@ -6,6 +6,7 @@ import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -99,6 +100,7 @@ class MirroringIT {
         TopicPartition partition =
                 east.create("codecs", Map.of("segment.bytes", String.valueOf(1 << 20)), 101, 102, 103);
         eventually().until(() -> west.describe(partition).isr().size() == 3);
+        List.of(east, west).forEach(site -> Brokers.awaitTopic(sandbox, site.name(), partition.topic()));
         List<String> committed = new ArrayList<>();
         Random random = new Random(1);
 

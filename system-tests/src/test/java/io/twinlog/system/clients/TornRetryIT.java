@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -32,6 +33,7 @@ class TornRetryIT {
         try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions());
                 Wire east = new Wire(sandbox.east().direct(), true)) {
             createTopic(sandbox);
+            List.of(EAST, WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, TOPIC));
             east.produceUntilAnswered(TOPIC, KNOWN, 0);
             sandbox.stop(EAST + "/102");
             east.produceUntilAnswered(TOPIC, KNOWN, 1);
@@ -44,6 +46,7 @@ class TornRetryIT {
             sandbox.cut(WEST, EAST);
             sandbox.stop(EAST + "/101");
             sandbox.start(EAST + "/102");
+            Brokers.awaitTopic(sandbox, EAST, TOPIC);
             assertThat(east.produceUntilAnswered(TOPIC, BYSTANDER, 0).baseOffset())
                     .isEqualTo(1);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Brokers;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -43,6 +44,7 @@ class QuarantineIT {
             JsonNode suffix =
                     sandbox.twinlog("east", "rejoin").path("partitions").get(0);
             assertThat(suffix.path("suffix_start").asLong()).isEqualTo(1);
+            Brokers.awaitInSync(sandbox, "east");
             sandbox.kill("east/102");
             await().atMost(LIMIT)
                     .ignoreExceptions()

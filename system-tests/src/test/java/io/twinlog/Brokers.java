@@ -1,0 +1,63 @@
+package io.twinlog;
+
+import static org.awaitility.Awaitility.await;
+
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/** Waits for what a test's next step takes for granted. Each running broker is asked, since a client may ask any. */
+public final class Brokers {
+    private static final Duration LIMIT = Duration.ofSeconds(90);
+    private static final Duration ANSWER = Duration.ofSeconds(10);
+
+    private Brokers() {}
+
+    /** Until then, a broker that is stopped may be the only one that could lead some partition. */
+    public static void awaitInSync(Sandbox sandbox, String cluster) {
+        awaitEach(
+                sandbox,
+                cluster,
+                "every replica in sync",
+                topics -> topics.stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .allMatch(partition -> partition.isrNodes().containsAll(partition.replicaNodes())));
+    }
+
+    /** Until then, a client may be told that the topic does not exist, or that a partition of it has no leader. */
+    public static void awaitTopic(Sandbox sandbox, String cluster, String name) {
+        awaitEach(sandbox, cluster, "the leaders of " + name, topics -> {
+            MetadataResponseTopic topic = topics.find(name);
+            return topic != null && topic.partitions().stream().allMatch(partition -> partition.leaderId() >= 0);
+        });
+    }
+
+    private static void awaitEach(
+            Sandbox sandbox, String cluster, String what, Predicate<MetadataResponseTopicCollection> condition) {
+        await(what + " on " + cluster)
+                .atMost(LIMIT)
+                .pollInSameThread()
+                .ignoreException(NoAnswer.class)
+                .until(() -> sandbox.cluster(cluster).brokers().stream()
+                        .filter(broker -> sandbox.isRunning(broker.name()))
+                        .map(broker -> topics(sandbox, broker.address(Node.DIRECT)))
+                        .allMatch(condition));
+    }
+
+    private static MetadataResponseTopicCollection topics(Sandbox sandbox, String address) {
+        Dialer dialer = Dialer.of(() -> sandbox.clientSettings(address));
+        try (KafkaConnection broker = KafkaConnection.open(Endpoint.parse(address), dialer, ANSWER)) {
+            MetadataResponse answer = broker.call(MetadataRequest.Builder.allTopics(), ANSWER);
+            return answer.data().topics();
+        }
+    }
+}
