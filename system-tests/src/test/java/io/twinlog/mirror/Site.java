@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
@@ -172,13 +173,8 @@ record Site(Sandbox sandbox, String name) {
         return admin(admin -> admin.describeTopics(names).allTopicNames());
     }
 
-    /** Until then, a broker that is stopped may be the only one that could lead some internal partition. */
     void awaitInSync() {
-        eventually()
-                .until(() -> describeAll().values().stream()
-                        .flatMap(topic -> topic.partitions().stream())
-                        .allMatch(partition ->
-                                partition.isr().size() == partition.replicas().size()));
+        Brokers.awaitInSync(sandbox, name);
     }
 
     /** Moves each replica to a log directory of its broker. */
