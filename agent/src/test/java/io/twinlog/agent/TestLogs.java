@@ -18,6 +18,11 @@ public final class TestLogs {
     private TestLogs() {}
 
     public static UnifiedLog create(Path folder, KafkaScheduler scheduler) throws IOException {
+        return open(folder, scheduler, Uuid.randomUuid());
+    }
+
+    /** As after a clean stop. */
+    public static UnifiedLog open(Path folder, KafkaScheduler scheduler, Uuid topic) throws IOException {
         return UnifiedLog.create(
                 folder.resolve("topic-0").toFile(),
                 new LogConfig(Map.of()),
@@ -31,6 +36,6 @@ public final class TestLogs {
                 600_000,
                 new LogDirFailureChannel(1),
                 true,
-                Optional.of(Uuid.randomUuid()));
+                Optional.of(topic));
     }
 }

@@ -89,6 +89,9 @@ final class ProducerSnapshots {
         if (offset >= 0 && log.logSegments().stream().noneMatch(segment -> segment.baseOffset() == offset)) {
             Optional<SnapshotFile> file = log.producerStateManager().removeAndMarkSnapshotForDeletion(offset);
             if (file.isPresent()) {
+                // Recounts the snapshots. Kafka would take none at a clean stop of an idle log, and then start without
+                // its producers.
+                log.producerStateManager().onLogStartOffsetIncremented(log.logStartOffset());
                 file.get().deleteIfExists();
             }
         }

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerSnapshotsTest {
     private static final int MEGABYTE = 1 << 20;
@@ -64,6 +66,30 @@ class ProducerSnapshotsTest {
         snapshots.renew(Set.of());
 
         assertThat(offsets()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIdleLogThatLostItsOnlySnapshotKnowsItsProducersAfterACleanRestart(boolean promoted, @TempDir Path other)
+            throws IOException {
+        log.close();
+        log = TestLogs.create(other, scheduler);
+        for (int sequence = 0; sequence < 10; sequence++) {
+            log.appendAsLeader(batch(sequence), 0);
+        }
+        snapshots.renew(Set.of(log));
+        if (promoted) {
+            snapshots.renew(Set.of());
+        } else {
+            snapshots.beforeTruncation(log);
+            log.truncateTo(log.logEndOffset());
+        }
+        assertThat(offsets()).isEmpty();
+
+        log.close();
+        log = TestLogs.open(other, scheduler, log.topicId().orElseThrow());
+
+        assertThat(log.appendAsLeader(batch(9), 1).firstOffset()).isEqualTo(9);
     }
 
     private List<Long> offsets() throws IOException {
