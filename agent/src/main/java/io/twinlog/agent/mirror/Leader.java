@@ -99,7 +99,9 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
     /** The same for work that drops records: no append, read or election overlaps it. */
     boolean exclusive(BooleanSupplier condition, Runnable work) {
         Object before = end();
-        boolean ran = locked(Internals.lock(partition).writeLock(), condition, work);
+        Lock lock = Internals.lock(partition).writeLock();
+        boolean ran =
+                Moves.whileStill(broker.server().replicaManager(), partition, () -> locked(lock, condition, work));
         // A waiting fetch looks at all of its partitions, so waking it for each of them would take quadratic time.
         if (end() != before) {
             wakeReaders();
@@ -146,12 +148,18 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
     }
 
     void truncate(long offset) {
+        if (partition.futureLog().isDefined()) {
+            partition.truncateTo(offset, true);
+        }
         partition.truncateTo(offset, false);
         forgetFollowers();
     }
 
     /** Empties the log, which then begins at the offset. */
     void restart(long offset) {
+        if (partition.futureLog().isDefined()) {
+            partition.truncateFullyAndStartAt(offset, true, Optional.empty());
+        }
         partition.truncateFullyAndStartAt(offset, false, Optional.empty());
         forgetFollowers();
     }
@@ -170,7 +178,6 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
             return fresh;
         });
         lowerEpochStart();
-        replicas.replicaAlterLogDirsManager().markPartitionsForTruncation(broker.brokerId(), name(), end);
     }
 
     /** Left above the log's end, the start of the local epoch would block offset look-ups and the ISR's growth. */
