@@ -24,6 +24,7 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.BrokerState;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.server.replica.ReplicaState;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
@@ -118,7 +119,7 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
     private boolean locked(Lock lock, BooleanSupplier condition, Runnable work) {
         lock.lock();
         try {
-            if (!leads() || !condition.getAsBoolean()) {
+            if (!leads() || isStopping() || !condition.getAsBoolean()) {
                 return false;
             }
             work.run();
@@ -126,6 +127,11 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Without its controller a broker stops as a leader, and Kafka closes the logs as if nobody wrote to them. */
+    private boolean isStopping() {
+        return broker.server().brokerState() == BrokerState.SHUTTING_DOWN;
     }
 
     /** Call it outside the lock. Without it, followers and consumers sleep out their fetch. */
