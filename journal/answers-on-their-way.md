@@ -22,3 +22,17 @@ So an answer that Kafka has finished sending changes until the reader takes it. 
 
 What is left: an answer that was sent while the writer still held its lease, and is still unread at the rejoin. Consumers that belong to a group drain their sockets in
 the background, so that takes an `assign()` consumer that is stuck for the whole failover.
+
+## Followers
+
+The standby's leaders truncate too, at a cut and for the writer's unclean election. One drill in 69 failed because a paused follower woke to such an answer and logged a corrupt record.
+Kafka checks all of an answer before it appends any, so the follower takes no zeros. But a batch's offset has no checksum. If the page ends within those eight bytes, the batch looks
+sound and out of order, and Kafka stops following the partition until its next leader epoch. At most it appends that batch of the suffix under a lower offset, and drops it at the next fetch.
+
+| Option | Verdict |
+|---|---|
+| Copy the answers to a standby's followers | Every mirrored byte would cross the heap twice more, all the time |
+| Copy only what a cut may drop | That is every fresh answer of a partition with transactions, and it misses unclean elections |
+| Have the follower drop a refused answer once, with a warning, and ask again | Chosen (`TornAnswers`). It costs nothing until an append fails. A second bad answer for the same offset is Kafka's error as before |
+
+The zeros still occur. `FollowersTest` writes them by hand, since two tries with a paused follower and a cut on real brokers tore no answer.

@@ -137,7 +137,7 @@ enum Hook {
             "getOffsetTruncationState",
             2,
             "mirror.MirrorAdvice$TruncateFollower"),
-    /** Notes the compaction that a follower copies from its leader. */
+    /** Notes the compaction that a follower copies from its leader, and drops an answer that a truncation tore. */
     FOLLOWER_APPEND(
             "kafka.server.ReplicaFetcherThread", "processPartitionData", 4, "mirror.MirrorAdvice$FollowerAppend"),
     /** Takes that note along to another log directory. */

@@ -30,6 +30,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Keeps dropped records from coming back through a replica that was away. After a cut or a rejoin it would truncate by
@@ -145,6 +146,11 @@ final class Absences {
             LOG.info(
                     "{} was copied again while this replica was away, so it starts from nothing",
                     partition.topicPartition());
+            // Kafka stops the last epoch's fetcher only later, and its append would follow the emptying with a gap.
+            broker.server()
+                    .replicaManager()
+                    .replicaFetcherManager()
+                    .removeFetcherForPartitions(CollectionConverters.asScala(Set.of(partition.topicPartition())));
             partition.truncateFullyAndStartAt(log.get().logStartOffset(), false, Optional.empty());
         }
     }

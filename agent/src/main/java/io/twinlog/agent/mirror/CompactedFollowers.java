@@ -41,6 +41,10 @@ final class CompactedFollowers {
             fetcher.markPartitionsForTruncation(name, log.logEndOffset());
             return true;
         }
+        if (log.logStartOffset() >= log.logEndOffset() && records.sizeInBytes() > 0) {
+            var replicas = broker.server().replicaManager();
+            Moves.restart(replicas, replicas.getPartitionOrException(name));
+        }
         gaps.fetched(log, records, answer.highWatermark(), leaderEpoch);
         // A leader that is itself being copied has yet to reach what its gaps rely on.
         Refills.stored(broker.view(), link, LinkView.id(log)).ifPresent(refill -> gaps.raise(log, refill.wholeAt()));

@@ -43,6 +43,7 @@ public final class Mirror implements Component, Openings {
     final EpochCheckpoints checkpoints = new EpochCheckpoints();
     final ProducerSnapshots snapshots = new ProducerSnapshots();
     final InheritedGaps gaps = new InheritedGaps();
+    final TornAnswers torn = new TornAnswers();
     final CompactedFollowers followers;
 
     final Absences absences;

@@ -16,6 +16,7 @@ import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /** The advice that joins Kafka's logs to {@link MirrorHooks}. */
@@ -112,9 +113,17 @@ final class MirrorAdvice {
             return MirrorHooks.beforeFollowerAppend(fetcher, partition, leaderEpoch, answer);
         }
 
-        @Advice.OnMethodExit
-        static void exit(@Advice.Enter boolean skipped, @Advice.Return(readOnly = false) Option<?> appended) {
-            appended = skipped ? Option.empty() : appended;
+        @Advice.OnMethodExit(onThrowable = RuntimeException.class)
+        static void exit(
+                @Advice.Argument(0) TopicPartition partition,
+                @Advice.Argument(1) long fetchOffset,
+                @Advice.Enter boolean skipped,
+                @Advice.Return(readOnly = false) Option<?> appended,
+                @Advice.Thrown(readOnly = false) @Nullable Throwable refusal) {
+            if (skipped || (refusal != null && MirrorHooks.dropsAnswer(partition, fetchOffset, refusal))) {
+                appended = Option.empty();
+                refusal = null;
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import kafka.network.Acceptor;
 import kafka.server.AbstractFetcherThread;
 import kafka.server.OffsetTruncationState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.metadata.PartitionRegistration;
@@ -126,7 +127,21 @@ public final class MirrorHooks {
             int leaderEpoch,
             FetchResponseData.PartitionData answer) {
         Link link = linkOf(name);
-        return link != null && mirror().followers.beforeAppend(link, fetcher, name, leaderEpoch, answer);
+        try {
+            return link != null && mirror().followers.beforeAppend(link, fetcher, name, leaderEpoch, answer);
+        } catch (CorruptRecordException e) {
+            // Kafka reads the same headers before it appends any batch, and refuses them too.
+            return false;
+        }
+    }
+
+    /** Returns whether a follower whose append failed must simply fetch again. */
+    public static boolean dropsAnswer(TopicPartition name, long fetchOffset, Throwable refusal) {
+        return linkOf(name) != null
+                && Logs.partition(mirror().broker, name)
+                        .filter(partition ->
+                                mirror().torn.excuses(partition.localLogOrException(), fetchOffset, refusal))
+                        .isPresent();
     }
 
     public static void beforeMove(Partition partition) {
