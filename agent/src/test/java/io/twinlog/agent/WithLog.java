@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 public abstract class WithLog {
     protected UnifiedLog log;
 
-    private final KafkaScheduler scheduler = new KafkaScheduler(1);
+    protected final KafkaScheduler scheduler = new KafkaScheduler(1);
 
     @BeforeEach
     protected void open(@TempDir Path folder) throws IOException {

@@ -11,12 +11,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -30,13 +32,19 @@ final class InheritedGaps {
     /** For a bound whose source is no leader of this cluster. */
     private static final int NO_LEADER = Integer.MAX_VALUE;
 
-    private final Map<UnifiedLog, List<Position>> known = new WeakHashMap<>();
+    private final Map<UnifiedLog, Known> known = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** Also the lock of one log's file, so that a slow disk holds up no other log. */
+    private static final class Known {
+        @Nullable
+        List<Position> bounds;
+    }
 
     /** @param bounds each a high watermark, with the epoch of the leader that had it */
     record Stored(List<Position> bounds) {}
 
     /** The log's gaps rely on nothing from this offset on. */
-    synchronized long below(UnifiedLog log) {
+    long below(UnifiedLog log) {
         return bounds(log).stream().mapToLong(Position::offset).max().orElse(0);
     }
 
@@ -55,7 +63,7 @@ final class InheritedGaps {
     }
 
     /** Whether a later leader's answer shows that it lost records which a half-made copy relies on and has yet to get. */
-    synchronized boolean isOrphaned(UnifiedLog log, Records records, long highWatermark, int leaderEpoch) {
+    boolean isOrphaned(UnifiedLog log, Records records, long highWatermark, int leaderEpoch) {
         for (Position bound : bounds(log)) {
             long next = log.logEndOffset();
             if (next >= bound.offset() || leaderEpoch <= bound.leaderEpoch()) {
@@ -79,38 +87,57 @@ final class InheritedGaps {
         raise(log, new Position(below, NO_LEADER));
     }
 
-    private synchronized void raise(UnifiedLog log, Position bound) {
-        if (bounds(log).stream()
-                .noneMatch(old -> old.leaderEpoch() == bound.leaderEpoch() && old.offset() >= bound.offset())) {
-            List<Position> bounds = new ArrayList<>(bounds(log));
-            // One that the log has yet to reach must still be checked against later leaders.
-            bounds.removeIf(old -> old.offset() <= bound.offset()
-                    && (old.leaderEpoch() == bound.leaderEpoch() || old.offset() <= log.logEndOffset()));
-            bounds.add(bound);
-            store(log, bounds);
+    private void raise(UnifiedLog log, Position bound) {
+        synchronized (of(log)) {
+            if (bounds(log).stream()
+                    .noneMatch(old -> old.leaderEpoch() == bound.leaderEpoch() && old.offset() >= bound.offset())) {
+                List<Position> bounds = new ArrayList<>(bounds(log));
+                // One that the log has yet to reach must still be checked against later leaders.
+                bounds.removeIf(old -> old.offset() <= bound.offset()
+                        && (old.leaderEpoch() == bound.leaderEpoch() || old.offset() <= log.logEndOffset()));
+                bounds.add(bound);
+                store(log, bounds);
+            }
         }
     }
 
     /** A truncation that kept the gaps has accepted them. */
-    synchronized void truncated(UnifiedLog log) {
-        if (below(log) > log.logEndOffset()) {
-            store(log, List.of(new Position(log.logEndOffset(), NO_LEADER)));
+    void truncated(UnifiedLog log) {
+        synchronized (of(log)) {
+            if (below(log) > log.logEndOffset()) {
+                store(log, List.of(new Position(log.logEndOffset(), NO_LEADER)));
+            }
         }
     }
 
-    synchronized void forgetIfEmpty(UnifiedLog log) {
-        if (log.logStartOffset() >= log.logEndOffset()) {
-            store(log, List.of());
+    void forgetIfEmpty(UnifiedLog log) {
+        synchronized (of(log)) {
+            if (log.logStartOffset() >= log.logEndOffset()) {
+                store(log, List.of());
+            }
         }
     }
 
     /** For a replica that moves to another log directory. */
-    synchronized void copy(UnifiedLog from, UnifiedLog to) {
-        store(to, bounds(from));
+    void copy(UnifiedLog from, UnifiedLog to) {
+        List<Position> bounds = bounds(from);
+        synchronized (of(to)) {
+            store(to, bounds);
+        }
     }
 
     private List<Position> bounds(UnifiedLog log) {
-        return known.computeIfAbsent(log, InheritedGaps::read);
+        Known gaps = of(log);
+        synchronized (gaps) {
+            if (gaps.bounds == null) {
+                gaps.bounds = read(log);
+            }
+            return gaps.bounds;
+        }
+    }
+
+    private Known of(UnifiedLog log) {
+        return known.computeIfAbsent(log, absent -> new Known());
     }
 
     private static List<Position> read(UnifiedLog log) {
@@ -142,7 +169,7 @@ final class InheritedGaps {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        known.put(log, bounds);
+        of(log).bounds = bounds;
     }
 
     private static Path file(UnifiedLog log) {

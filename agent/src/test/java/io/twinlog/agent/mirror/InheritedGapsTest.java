@@ -2,14 +2,20 @@ package io.twinlog.agent.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.TestLogs;
 import io.twinlog.agent.WithLog;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class InheritedGapsTest extends WithLog {
     private final InheritedGaps gaps = new InheritedGaps();
@@ -66,6 +72,28 @@ class InheritedGapsTest extends WithLog {
         assertThat(new InheritedGaps().below(log)).isEqualTo(7);
         Files.writeString(file(), "");
         assertThat(new InheritedGaps().below(log)).isEqualTo(1);
+    }
+
+    @Test
+    void aFileThatHangsHoldsUpNoOtherLog(@TempDir Path other) throws Exception {
+        // Nothing can be written to a pipe until it is read.
+        Path pipe = file().resolveSibling(InheritedGaps.FILE + ".tmp");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Thread writer = new Thread(() -> gaps.raise(log, 7));
+        writer.start();
+        WithBroker.until(() -> Arrays.stream(writer.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("writeString")));
+
+        try (UnifiedLog second = TestLogs.create(other, scheduler)) {
+            WithBroker.inThread(() -> gaps.raise(second, 3)).get(60, TimeUnit.SECONDS);
+            assertThat(gaps.below(second)).isEqualTo(3);
+        } finally {
+            try (InputStream in = Files.newInputStream(pipe)) {
+                in.read();
+            }
+            writer.join();
+        }
     }
 
     private void fetch(long offset, long highWatermark, int leaderEpoch) {
