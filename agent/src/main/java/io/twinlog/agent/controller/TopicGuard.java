@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * What clients may do to linked topics. It runs inside Kafka's own operations, where any exception but an
  * {@link ApiException} would make the controller resign, so a failure becomes a refusal.
  */
-final class TopicGuard {
+public final class TopicGuard {
     private static final Logger LOG = LoggerFactory.getLogger(TopicGuard.class);
     private static final String CREATE = "create";
 
@@ -130,8 +130,12 @@ final class TopicGuard {
         return owner(topic)
                 .flatMap(link -> link.phase().takesWrites()
                         ? Optional.empty()
-                        : Optional.of("Cannot " + verb + " " + topic + " here: link " + link.name()
-                                + " covers it and this cluster is not the writer; do it on the writer."));
+                        : Optional.of("Cannot " + verb + " " + topic + notWriter(link)));
+    }
+
+    /** How that refusal ends. Brokers know it by these words, also from a controller of an earlier release. */
+    public static String notWriter(Link link) {
+        return " here: link " + link.name() + " covers it and this cluster is not the writer; do it on the writer.";
     }
 
     private Optional<ApiError> check(Supplier<Optional<String>> rule) {
