@@ -35,4 +35,5 @@ sound and out of order, and Kafka stops following the partition until its next l
 | Copy only what a cut may drop | That is every fresh answer of a partition with transactions, and it misses unclean elections |
 | Have the follower drop a refused answer once, with a warning, and ask again | Chosen (`TornAnswers`). It costs nothing until an append fails. A second bad answer for the same offset is Kafka's error as before |
 
-The zeros still occur. `FollowersTest` writes them by hand, since two tries with a paused follower and a cut on real brokers tore no answer.
+The zeros still occur. `FollowersTest` writes them by hand, since a paused follower and a cut tore an answer in only one of three tries on real brokers.
+That try had the fix, and its follower logged the warning and no error.
