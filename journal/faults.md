@@ -45,13 +45,20 @@ Each round took new seeds of `chaos-small`, chosen beforehand, on the commit tha
 The last round does not show that no fault is left. Several of those above struck once in 30 to 100 runs, and the corrupt record's cause is still there.
 Most wrong answers needed an unclean election on the writer, so ten runs of nothing else found more than thirty mixed ones.
 
-`chaos` itself passed seeds 1101 and 1102 at 0888929 and 996bfbd. Seed 1103 ran beside the second, and we stopped it when the machine's memory ran out, so two
-at once do not fit. At 4ad68db, 73114 passed and 73109 failed: a coordinator stored a version 1 producer's new epoch just as it was being stopped, and the next
+`chaos` itself passed seeds 1101 and 1102 at 0888929 and 996bfbd. Seed 1103 ran beside the second, and we stopped it when the machine's memory ran out. With capped heaps, 80001 and 80002
+ran side by side at half the speed, and so wrote twice as much. We stopped one at its sixth step, and the other filled the disk at its ninth. So two at once gain nothing. At 4ad68db, 73114 passed and 73109 failed: a coordinator stored a version 1 producer's new epoch just as it was being stopped, and the next
 one fenced the retry. Kafka does not store the previous epoch. That is read from its log and code, and was not tried without the agent.
 
 The refused failover was the command's mistake. The driver's disk was wiped before it had answered, the next driver finished the flip, and the repeated
 order met a cluster that was already the writer. An ID in the order would tell it from a command to the wrong cluster, but needs a change to what is stored.
 The command reads the link's generation before it orders, which needs none.
+
+## A rejoin that waited without saying why
+
+`SuffixIT` once hung for 15 minutes. After a region's crash Kafka had elected one broker alone for every partition, and the test stopped that broker 0.3 s
+later, before two internal partitions had another replica in sync. Waiting is right then, and the test now waits for all replicas first. But the command
+said only that some partitions were not ready. It now names those without a leader. We first meant to save to another partition of the quarantine instead,
+and dropped that: a partition of the group offsets had no leader either, and nothing can stand in for it.
 
 ## Fifty flips
 

@@ -80,6 +80,18 @@ standby those were 38% and 27%. They do not tell a follower's fetch from a consu
 The first `kestrel-unclean` gave 20,168 fatal errors, because the drill ordered the election one topic at a time. That took 54 s, and kept the killed
 brokers down beyond the producers' 120 s. It now orders a thousand partitions at a time. The second run still timed 175 transactions out, in a fault of 93 s.
 
+A `kestrel-local` whose region went silent failed `no-reread-below-commit` for one group, 9 s before the fault. Commits took about a second
+each and queued up, so ten of them passed the 5 s request timeout that such a drill gives its clients. The group committed 879 on a new connection, resumed,
+and was given 803, the second of the ten: the broker had still been working through the old connection. The checker allows exactly that, but only
+during a fault, and we left it so.
+
+## The rejoin at full size
+
+It took 91 s at 2 x 48, and 42 s at 2 x 10 with the same load a broker. Counting the bytes explains it. After 60 s away, at least 151 s of traffic
+at 800 MB/s had to cross in those 91 s, which is 1.3 GB/s. To end within 60 s takes 1.6 GB/s. The most that this network ever carried for the pair was
+1,564 MB/s, with the standby falling behind. At 2 x 10 the same sum gives 0.4 GB/s, far from that limit. Partitions start to copy as soon as each is
+aligned, which may be why aligning took 27 s against 5.
+
 ## Wrong guesses
 
 - That the brokers were short of CPU at full size. Kafka's fetch loops take what CPU there is and batch more when there is less, so 60%
@@ -91,6 +103,4 @@ brokers down beyond the producers' 120 s. It now orders a thousand partitions at
 ## Not known
 
 - Whether 2 GB/s is held on a network that can carry it.
-- Why a rejoin at 2 x 48 takes twice as long as at 2 x 10 with the same load a broker. Aligning took 27 s against 5, and the last
-  partitions to catch up were those of the hottest topic.
-- Why one probe came 4.6 s after the median partition in the failover at 800 MB/s.
+- Whether [the late probe](many-dead-brokers.md) of the failover at 800 MB/s had the cause that we later found on one machine.
