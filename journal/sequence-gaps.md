@@ -44,7 +44,7 @@ on that broker. There were two ways to get there:
 | Way | Why a flip makes it likely | Now |
 |---|---|---|
 | Kafka lets a producer that it does not know start at any sequence. Batch 0 is refused or still at the old writer, and batch 1 is taken | The fence refuses batches, and a failover can lose all of a producer's batches in a partition | An unknown producer's start above 0 counts as a gap, under the same rules |
-| Batch n crossed, but its answer did not. Five newer ones reach the new writer before n is retried, and Kafka remembers only five | The limit of five in flight is for each connection, and the old one may be silent for 30 s | The leader looks for the batch before the cut, and answers with its offset |
+| Batch n crossed, but its answer did not. Five newer ones reach the new writer before n is retried, and Kafka remembers only five | The limit of five in flight is for each connection, and the old one may be silent for 30 s | The leader [looks for the batch](forgotten-batches.md) in its log, and answers with its offset |
 
 The first is worse for librdkafka: it takes the acknowledgement of batch 1 to cover batch 0, and reports a record as stored
 that never was. `UnluckyProducersIT` stages both with single requests, and both failed before the change. Which one the drill

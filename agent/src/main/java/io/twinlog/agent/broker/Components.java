@@ -7,6 +7,7 @@ import io.twinlog.agent.follow.Following;
 import io.twinlog.agent.point.RecoveryPoints;
 import io.twinlog.agent.producers.Codecs;
 import io.twinlog.agent.producers.Handover;
+import io.twinlog.agent.producers.LateRetries;
 import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.status.StatusService;
 import io.twinlog.agent.sync.TopicSync;
@@ -29,6 +30,7 @@ final class Components {
         all.add(new Following(broker));
         all.add(new Fence(broker));
         all.add(new SequenceGaps(broker));
+        all.add(new LateRetries(broker.threads().loop("late-retries")));
         all.add(new Handover(broker));
         all.add(new Codecs(broker.threads().workers()));
 

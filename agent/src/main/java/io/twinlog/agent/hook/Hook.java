@@ -94,6 +94,12 @@ enum Hook {
             "analyzeAndValidateProducerState",
             5,
             "sync.ProducerIdAdvice$Retry"),
+    /** Finds a retried batch that Kafka has forgotten, as after a restart, so that it is not stored twice. */
+    LATE_RETRY(
+            "org.apache.kafka.storage.internals.log.ProducerStateEntry",
+            "findDuplicateBatch",
+            1,
+            "producers.LateRetryAdvice"),
 
     // Mirroring.
     /** Keeps the index of aborts right when many batches are appended at once. */

@@ -1,62 +1,96 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.link.EpochBands;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.sync.FalseRetries;
 import io.twinlog.core.producers.Recent;
+import io.twinlog.core.producers.Sequences.Place;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.server.storage.log.FetchIsolation;
-import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.BatchMetadata;
+import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
- * Finds a retried batch that crossed the cut, but is no longer among the five that Kafka remembers of its producer. A Java
- * client goes on at the new writer while that batch's request to the old one has yet to time out.
+ * Finds a retried batch that is in the log, but that Kafka has forgotten. Told "out of order", the client would store it
+ * again. Kafka remembers a producer's last five batches, and after a restart only the last. A flip can pass the five, since
+ * a Java client goes on at the new writer while a request to the old one has yet to time out.
  */
-final class LateRetries {
+public final class LateRetries implements Component {
     private static final int MAX_REMEMBERED = 10_000;
     private static final long FIRST_SPAN = 1 << 10;
-    /** Together the spans reach about eight million records back. */
+    /** Together the spans reach about eight million records back from the producer's last one. */
     private static final long LAST_SPAN = 1 << 22;
 
     private final Executor searcher;
-    private final Recent<Retry, CompletableFuture<Optional<RecordBatch>>> searches = new Recent<>(MAX_REMEMBERED);
+    private final Recent<Retry, CompletableFuture<Optional<BatchMetadata>>> searches = new Recent<>(MAX_REMEMBERED);
 
-    record Retry(TopicPartition partition, int generation, long producerId, short epoch, int firstSequence) {
+    /** @param leaderEpoch under another leader in between, the log may have lost what was found */
+    private record Retry(TopicPartition partition, int leaderEpoch, long producerId, short epoch, int firstSequence) {
         boolean isOfSameProducer(RecordBatch batch) {
             return batch.producerId() == producerId && batch.producerEpoch() == epoch;
         }
     }
 
-    LateRetries(Executor searcher) {
+    public LateRetries(Executor searcher) {
         this.searcher = searcher;
     }
 
-    /** Runs under the log's lock, so the search is made elsewhere and a later retry gets its outcome. */
-    CompletableFuture<Optional<RecordBatch>> find(UnifiedLog log, Retry retry) {
-        CompletableFuture<Optional<RecordBatch>> search = searches.get(retry);
-        if (search == null || search.isCompletedExceptionally()) {
-            search = CompletableFuture.supplyAsync(() -> search(log, retry), searcher);
-            searches.put(retry, search);
+    /** Kafka answers with what this returns as for any repeat, so only once the batch is replicated. */
+    public static Optional<BatchMetadata> recall(ProducerStateEntry last, RecordBatch sent) throws IOException {
+        Broker broker = Broker.running();
+        if (broker == null || SequenceGaps.place(last, sent.producerEpoch(), sent.baseSequence()) != Place.BEHIND) {
+            return Optional.empty();
         }
-        return search;
+        UnifiedLog log = FalseRetries.appendedLog();
+        return broker.view().linkOfTopic(log.topicPartition().topic()) == null
+                ? Optional.empty()
+                : broker.service(LateRetries.class).find(log, last, sent);
     }
 
-    /** The batch was unanswered at the cut, so it lies shortly before it. */
-    private static Optional<RecordBatch> search(UnifiedLog log, Retry retry) {
-        long end = log.leaderEpochCache().epochEntries().stream()
-                .filter(entry -> EpochBands.bandOf(entry.epoch()) >= retry.generation())
-                .mapToLong(EpochEntry::startOffset)
-                .reduce(log.highWatermark(), Math::min);
+    /** Runs under the log's lock, so the search is made elsewhere and a later retry gets its outcome. */
+    Optional<BatchMetadata> find(UnifiedLog log, ProducerStateEntry last, RecordBatch sent) throws IOException {
+        Retry retry = new Retry(
+                log.topicPartition(),
+                log.latestEpoch().orElse(-1),
+                sent.producerId(),
+                sent.producerEpoch(),
+                sent.baseSequence());
+        CompletableFuture<Optional<BatchMetadata>> search = searches.get(retry);
+        if (search == null || search.isCompletedExceptionally()) {
+            long end = last.lastDataOffset() + 1;
+            search = CompletableFuture.supplyAsync(() -> search(log, retry, end), searcher);
+            searches.put(retry, search);
+        }
+        if (!search.isDone() || search.isCompletedExceptionally()) {
+            throw new NotLeaderOrFollowerException("This batch may have been stored already.");
+        }
+        // The same records in a transaction that has ended were sent again on purpose.
+        long from = sent.isTransactional() ? last.currentTxnFirstOffset().orElse(Long.MAX_VALUE) : 0;
+        Optional<BatchMetadata> stored =
+                search.join().filter(batch -> batch.lastSeq() == sent.lastSequence() && batch.firstOffset() >= from);
+        return stored.isPresent() && FalseRetries.isSame(log, stored.get(), sent) ? stored : Optional.empty();
+    }
+
+    private static Optional<BatchMetadata> search(UnifiedLog log, Retry retry, long before) {
         try {
+            long end = before;
             for (long span = FIRST_SPAN; span <= LAST_SPAN && end > log.logStartOffset(); end -= span, span *= 2) {
                 Optional<RecordBatch> last = lastUpTo(log, retry, Math.max(log.logStartOffset(), end - span), end);
                 if (last.isPresent()) {
-                    return last.filter(batch -> batch.baseSequence() == retry.firstSequence());
+                    return last.filter(batch -> batch.baseSequence() == retry.firstSequence())
+                            .map(batch -> new BatchMetadata(
+                                    batch.lastSequence(),
+                                    batch.lastOffset(),
+                                    (int) (batch.lastOffset() - batch.baseOffset()),
+                                    batch.maxTimestamp()));
                 }
             }
             return Optional.empty();
@@ -70,14 +104,16 @@ final class LateRetries {
         RecordBatch last = null;
         for (long next = from, before = -1; next < end && next > before; ) {
             before = next;
-            for (RecordBatch batch : log.read(next, Integer.MAX_VALUE, FetchIsolation.HIGH_WATERMARK, true)
+            for (RecordBatch batch : log.read(next, Integer.MAX_VALUE, FetchIsolation.LOG_END, true)
                     .records
                     .batches()) {
                 next = batch.nextOffset();
                 if (batch.baseOffset() >= end) {
                     break;
                 }
-                if (retry.isOfSameProducer(batch) && batch.baseSequence() <= retry.firstSequence()) {
+                if (retry.isOfSameProducer(batch)
+                        && !batch.isControlBatch()
+                        && batch.baseSequence() <= retry.firstSequence()) {
                     last = batch;
                 }
             }

@@ -5,8 +5,6 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.mirror.LostTails;
-import io.twinlog.agent.producers.LateRetries.Retry;
-import io.twinlog.agent.sync.FalseRetries;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -14,10 +12,7 @@ import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Sequences;
 import io.twinlog.core.producers.Sequences.Place;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
@@ -25,8 +20,6 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestContext;
@@ -55,31 +48,28 @@ public final class SequenceGaps implements Component {
     /** Longer than any request to the old writer stays unanswered. */
     private static final long CROSSING_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    private static final Consumer<PartitionProduceResponse> OUT_OF_ORDER =
-            answer -> answer.setErrorCode(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
-
     private final Broker broker;
-    private final LateRetries lateRetries;
     /** A batch outside any transaction is appended by the thread that took its request. */
     private final ThreadLocal<RequestContext> sender = new ThreadLocal<>();
 
     /** Where a batch was refused, and those behind it may already be on their way. */
     private final Recent<Lane, Boolean> refused = new Recent<>(MAX_REMEMBERED);
-    /** What the refusal in the making stands for. Kafka would log "out of order" with a stack trace. */
-    private final Recent<Lane, Consumer<PartitionProduceResponse>> meanings = new Recent<>(MAX_REMEMBERED);
+    /** Where the refusal in the making stands for "out of order", which Kafka would log with a stack trace. */
+    private final Recent<Lane, Boolean> outOfOrder = new Recent<>(MAX_REMEMBERED);
     /** On a new connection, the client starts again from its first batch. */
     private final Recent<String, Boolean> toClose = new Recent<>(MAX_REMEMBERED);
 
     /** The batches of unknown Java producers that were refused once, to see whether they come first. */
-    private final Recent<Retry, Boolean> deferred = new Recent<>(MAX_REMEMBERED);
+    private final Recent<Batch, Boolean> deferred = new Recent<>(MAX_REMEMBERED);
 
     private volatile long promotedNanos = System.nanoTime();
 
     private record Lane(String connection, TopicPartition partition) {}
 
+    private record Batch(TopicPartition partition, int generation, long producerId, short epoch, int firstSequence) {}
+
     public SequenceGaps(Broker broker) {
         this.broker = broker;
-        lateRetries = new LateRetries(broker.threads().loop("late-retries"));
         broker.requests().before(ApiKeys.PRODUCE, this::taken);
         broker.requests().after(ApiKeys.PRODUCE, this::answered);
     }
@@ -98,14 +88,10 @@ public final class SequenceGaps implements Component {
             @Nullable VerificationStateEntry verification,
             short epoch,
             int firstSequence) {
-        int lastSequence = Sequences.NONE;
-        for (BatchMetadata batch : last.batchMetadata()) {
-            lastSequence = batch.lastSeq();
-        }
-        Place place = Sequences.place(last.producerEpoch(), lastSequence, epoch, firstSequence);
+        Place place = place(last, epoch, firstSequence);
         Broker broker = Broker.running();
         Link link =
-                place == Place.ORDINARY || broker == null ? null : broker.view().linkOfTopic(partition.topic());
+                place != Place.AHEAD || broker == null ? null : broker.view().linkOfTopic(partition.topic());
         if (broker == null || link == null) {
             return false;
         }
@@ -114,12 +100,16 @@ public final class SequenceGaps implements Component {
             gaps.checkTransactional(link, last);
             return false;
         }
-        Retry batch = new Retry(partition, link.generation(), last.producerId(), epoch, firstSequence);
-        if (place == Place.BEHIND) {
-            gaps.answerIfStored(link, batch);
-            return false;
+        return gaps.mayCross(
+                link, new Batch(partition, link.generation(), last.producerId(), epoch, firstSequence), last);
+    }
+
+    static Place place(ProducerStateEntry last, short epoch, int firstSequence) {
+        int lastSequence = Sequences.NONE;
+        for (BatchMetadata batch : last.batchMetadata()) {
+            lastSequence = batch.lastSeq();
         }
-        return gaps.mayCross(link, batch, last);
+        return Sequences.place(last.producerEpoch(), lastSequence, epoch, firstSequence);
     }
 
     /** Later on, an unknown producer is one whose state has expired, and the refusal would cost it an abort. */
@@ -131,34 +121,7 @@ public final class SequenceGaps implements Component {
         }
     }
 
-    private void answerIfStored(Link link, Retry retry) {
-        RequestContext client = sender.get();
-        if (client == null || !Handover.wasPromoted(broker.view(), link)) {
-            return;
-        }
-        CompletableFuture<Optional<RecordBatch>> search = lateRetries.find(log(retry.partition()), retry);
-        if (search.isDone() && !search.isCompletedExceptionally()) {
-            meanings.put(
-                    new Lane(client.connectionId, retry.partition()),
-                    search.join()
-                            .filter(FalseRetries::repeats)
-                            .map(SequenceGaps::stored)
-                            .orElse(OUT_OF_ORDER));
-        }
-        throw new NotLeaderOrFollowerException("This batch may have been stored before the flip.");
-    }
-
-    private static Consumer<PartitionProduceResponse> stored(RecordBatch batch) {
-        return answer -> answer.setErrorCode(Errors.NONE.code())
-                .setErrorMessage(null)
-                .setBaseOffset(batch.baseOffset())
-                .setLogAppendTimeMs(
-                        batch.timestampType() == TimestampType.LOG_APPEND_TIME
-                                ? batch.maxTimestamp()
-                                : RecordBatch.NO_TIMESTAMP);
-    }
-
-    private boolean mayCross(Link link, Retry batch, ProducerStateEntry last) {
+    private boolean mayCross(Link link, Batch batch, ProducerStateEntry last) {
         TopicPartition partition = batch.partition();
         RequestContext client = sender.get();
         // The fence refuses batches on a link's first writer too.
@@ -175,7 +138,7 @@ public final class SequenceGaps implements Component {
             }
         } else if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
             checkLossIsFinal(link, partition);
-            meanings.put(lane, OUT_OF_ORDER);
+            outOfOrder.put(lane, true);
         } else if (refused.get(lane) == null) {
             return true;
         } else {
@@ -235,9 +198,8 @@ public final class SequenceGaps implements Component {
         if (!isJava(client)) {
             refused.put(lane, true);
         }
-        Consumer<PartitionProduceResponse> meaning = meanings.remove(lane);
-        if (meaning != null) {
-            meaning.accept(answer);
+        if (outOfOrder.remove(lane) != null) {
+            answer.setErrorCode(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
         }
     }
 }

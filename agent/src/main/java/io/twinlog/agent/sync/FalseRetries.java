@@ -21,14 +21,14 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * retry by its sequence numbers alone, so for such an ID the records are compared too.
  */
 public final class FalseRetries {
-    /** Kafka checks a batch's sequence numbers on the same thread, but by then only those are at hand. */
-    private static final ThreadLocal<WeakReference<MemoryRecords>> APPENDING = new ThreadLocal<>();
+    /** Kafka looks for a repeat on the same thread, but by then the log is not at hand. */
+    private static final ThreadLocal<WeakReference<UnifiedLog>> APPENDING = new ThreadLocal<>();
 
     private FalseRetries() {}
 
     /** Runs under the log's lock. A client answers the refusal by starting a new epoch, in which its batch is stored. */
     public static void refuse(UnifiedLog log, MemoryRecords records) throws IOException {
-        APPENDING.set(new WeakReference<>(records));
+        APPENDING.set(new WeakReference<>(log));
         // A client sends one batch for each partition.
         RecordBatch batch = records.firstBatch();
         Broker broker = Broker.running();
@@ -53,13 +53,13 @@ public final class FalseRetries {
         }
     }
 
-    /** Whether the client's batch that this thread is appending repeats a stored one. */
-    public static boolean repeats(RecordBatch kept) {
-        RecordBatch sent = Objects.requireNonNull(APPENDING.get().get()).firstBatch();
-        return sent.lastSequence() == kept.lastSequence() && hasSameRecords(kept, sent);
+    /** The log to which this thread is appending a client's batch. */
+    public static UnifiedLog appendedLog() {
+        return Objects.requireNonNull(APPENDING.get().get());
     }
 
-    static boolean isSame(UnifiedLog log, BatchMetadata stored, RecordBatch sent) throws IOException {
+    /** Whether a batch repeats a stored one that has the same sequence numbers. */
+    public static boolean isSame(UnifiedLog log, BatchMetadata stored, RecordBatch sent) throws IOException {
         var read = log.read(Math.max(stored.lastOffset(), log.logStartOffset()), 1, FetchIsolation.LOG_END, true)
                 .records
                 .batches()

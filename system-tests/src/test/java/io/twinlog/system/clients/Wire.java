@@ -289,7 +289,7 @@ final class Wire implements AutoCloseable {
         return Futures.await(future.toCompletionStage().toCompletableFuture());
     }
 
-    private static boolean isRetriable(short error) {
+    static boolean isRetriable(short error) {
         return Errors.forCode(error).exception() instanceof RetriableException;
     }
 
