@@ -15,7 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,13 +31,14 @@ final class Keeper {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
     private static final long RETRY_MILLIS = 50;
     private static final long MAX_RETRY_MILLIS = 400;
-    /** On a standby each keeps its thread, so with the workers a few links would leave none for calls. */
-    private static final Executor THREADS = Executors.newCachedThreadPool(Threads.factory("groups"));
 
     private final Broker broker;
     private final int index;
     private final Coordinator coordinator;
     private final Reloads reloads;
+    /** Not a worker: on a standby it never ends, so a few links would leave none for calls. */
+    private final Executor thread;
+
     private final AtomicReference<@Nullable Order> order = new AtomicReference<>();
     private volatile @Nullable Following following;
     private volatile @Nullable String lastError;
@@ -56,6 +59,8 @@ final class Keeper {
         this.index = index;
         coordinator = new Coordinator(broker, link, index);
         reloads = new Reloads(broker, index);
+        thread = new ThreadPoolExecutor(
+                0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Threads.factory("groups-" + index));
     }
 
     /** The link's state may have changed. */
@@ -63,7 +68,7 @@ final class Keeper {
         woken = true;
         notifyAll();
         if (!running && !stopped) {
-            THREADS.execute(this::run);
+            thread.execute(this::run);
             running = true;
         }
     }
