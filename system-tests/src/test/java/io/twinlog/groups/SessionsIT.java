@@ -4,14 +4,24 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
+import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.common.requests.SyncGroupResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -37,7 +47,7 @@ class SessionsIT {
                     RunningConsumer modern = new RunningConsumer(following, "modern", "consumer", ORDERS)) {
                 List<RunningConsumer> members = List.of(classic, modern);
                 members.forEach(member -> east.awaitOffset(member.group, ORDERS, 1));
-                sandbox.twinlog(WEST, "switchover");
+                switchOverPastARebalance(sandbox);
                 Instant expiry = Instant.now().plus(LONGER_THAN_A_SESSION);
                 sandbox.awaitPromotable(EAST);
 
@@ -55,5 +65,25 @@ class SessionsIT {
                 assertThat(members).extracting(RunningConsumer::partitionsTaken).containsExactly(0, 0);
             }
         }
+    }
+
+    /** The Java consumer throws from poll if its SyncGroup is told that the coordinator is loading. */
+    private static void switchOverPastARebalance(Sandbox sandbox) throws Exception {
+        Node writer = sandbox.east().brokers().get(0);
+        var sync = new SyncGroupRequest.Builder(new SyncGroupRequestData()
+                .setGroupId("rebalancing")
+                .setProtocolType("consumer")
+                .setProtocolName("range"));
+        CompletableFuture<?> switchover;
+        Errors answer;
+        try (KafkaConnection member = KafkaConnection.open(
+                        Endpoint.parse(writer.address(Node.CLIENTS)), Dialer.of(Map::of), Clients.LIMIT);
+                Breakpoint fenced = new Breakpoint(sandbox, writer, "io.twinlog.agent.groups.Groups", "flush")) {
+            switchover = CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "switchover"));
+            fenced.await();
+            answer = member.<SyncGroupResponse>call(sync, Clients.LIMIT).error();
+        }
+        switchover.join();
+        assertThat(answer).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     }
 }

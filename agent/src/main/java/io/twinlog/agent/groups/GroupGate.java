@@ -18,9 +18,16 @@ import org.apache.kafka.common.errors.InvalidGroupIdException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.common.requests.SyncGroupResponse;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.network.Request;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +39,21 @@ final class GroupGate {
     GroupGate(Broker broker) {
         this.broker = broker;
         staleCommits = new StaleCommits(broker);
+        broker.requests().after(ApiKeys.SYNC_GROUP, this::synced);
+    }
+
+    /** The Java consumer retries "loading" for every other request, but for this one throws from its poll. */
+    private AbstractResponse synced(Request request, AbstractResponse response) {
+        SyncGroupResponseData answer = ((SyncGroupResponse) response).data();
+        if (answer.errorCode() == Errors.COORDINATOR_LOAD_IN_PROGRESS.code()
+                && broker.view()
+                                .linkOfGroup(request.body(SyncGroupRequest.class)
+                                        .data()
+                                        .groupId())
+                        != null) {
+            answer.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
+        }
+        return response;
     }
 
     /** @param expected the kind of group that a running member takes for granted; null if it is not one */
