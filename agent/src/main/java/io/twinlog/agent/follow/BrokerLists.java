@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class BrokerLists {
     /** Far from real IDs, and from those near the top that older Java clients give their coordinators. */
     private static final int ALIAS_OFFSET = 1_000_000_000;
+    /** An ID that no list has. */
+    static final int UNLISTED = ALIAS_OFFSET - 1;
 
     private BrokerLists() {}
 

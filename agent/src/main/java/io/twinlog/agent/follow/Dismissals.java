@@ -1,6 +1,7 @@
 package io.twinlog.agent.follow;
 
 import io.twinlog.agent.broker.Requests;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.producers.Recent;
 import java.time.Duration;
@@ -71,13 +72,18 @@ final class Dismissals {
             return;
         }
         boolean again = again(refusedNanos, request);
-        if (again && hangUp) {
+        if ((again && hangUp) || wouldNotRetry(request)) {
             hangUp(request);
         } else if (fetch != null) {
             loop.schedule(again ? FETCH_PAUSE : Duration.ZERO, () -> requests.respond(request, refused(fetch, error)));
         } else {
             requests.fail(request, error.exception());
         }
+    }
+
+    /** librdkafka never starts the partitions of a refused OffsetFetch, but repeats one whose connection was lost. */
+    private static boolean wouldNotRetry(Request request) {
+        return request.header().apiKey() == ApiKeys.OFFSET_FETCH && !SequenceGaps.isJava(request.context());
     }
 
     void hangUp(Request request) {

@@ -27,6 +27,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.image.MetadataDelta;
@@ -60,6 +61,7 @@ public final class Following implements Component {
             broker.requests().before(api, this::intercept);
         }
         broker.requests().after(ApiKeys.METADATA, this::listPeer);
+        broker.requests().after(ApiKeys.FIND_COORDINATOR, this::located);
         new LateAnswers(broker, listeners).register();
         LocalLayouts layouts = new LocalLayouts(broker, listeners);
         Stranding stranding = new Stranding(broker, listeners);
@@ -112,10 +114,6 @@ public final class Following implements Component {
         if (request.body() instanceof ApiVersionsRequest hello) {
             dismissals.greeted(request, route.servesReads());
             return greet(request, hello.data(), link, route);
-        }
-        if ((route == Route.HERE || route == Route.PEER)
-                && staleCoordinators.failEveryOther(request, link, watch(link).peer())) {
-            return true;
         }
         if (isFailingOver(link)) {
             earlyWrites.note(request, link);
@@ -246,6 +244,16 @@ public final class Following implements Component {
             BrokerLists.addLastResort(metadata, theirs);
         }
         return response;
+    }
+
+    private AbstractResponse located(Request request, AbstractResponse response) {
+        Link link = listeners.followed(request);
+        if (link == null) {
+            return response;
+        }
+        Watch watch = watch(link);
+        return staleCoordinators.spoilSome(
+                request, (FindCoordinatorResponse) response, link, watch.route(link), watch.peer());
     }
 
     private static boolean isFailingOver(Link link) {

@@ -4,48 +4,67 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
+import io.twinlog.core.producers.Route;
 import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
+import java.util.Objects;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.network.Request;
 
 /**
- * librdkafka takes its transaction coordinator's address from its own broker list, which may still be the old cluster's,
- * and keeps it for as long as each look-up gives the same node ID. It forgets it when a look-up fails. So where the
- * clusters share node IDs, every other look-up fails.
+ * librdkafka keeps a coordinator's address for as long as each look-up gives the same node ID, and forgets it when one
+ * fails. So where the clusters share node IDs, a connection's first look-up after a flip fails. Later ones do too, in case
+ * that came too early, but ever more rarely: the client asks again while it connects, and would never settle.
  */
 final class StaleCoordinators {
     private static final int MAX_REMEMBERED = 100_000;
 
-    private record Lookup(UUID link, int keysHash) {}
+    private record Visit(String connection, int keysHash, int generation, Route route) {}
 
     private final Broker broker;
-    private final Recent<Lookup, Boolean> failed = new Recent<>(MAX_REMEMBERED);
+    private final Recent<Visit, Integer> lookups = new Recent<>(MAX_REMEMBERED);
 
     StaleCoordinators(Broker broker) {
         this.broker = broker;
     }
 
-    /** Returns whether it has answered the request. */
-    boolean failEveryOther(Request request, Link link, PeerLayout peer) {
-        if (!(request.body().data() instanceof FindCoordinatorRequestData asked)
-                || asked.keyType() != CoordinatorType.TRANSACTION.id()
+    AbstractResponse spoilSome(
+            Request request, FindCoordinatorResponse answer, Link link, Route route, PeerLayout peer) {
+        boolean mayBeStale = route == Route.PEER
+                || (route == Route.HERE && broker.view().cuts(link).isPresent());
+        if (!mayBeStale
                 || SequenceGaps.isJava(request.context())
                 || !mayShareIds(peer.brokers(Directions.listener(request)))) {
-            return false;
+            return answer;
         }
+        FindCoordinatorRequestData asked =
+                request.body(FindCoordinatorRequest.class).data();
         List<String> keys = asked.coordinatorKeys().isEmpty() ? List.of(asked.key()) : asked.coordinatorKeys();
-        Lookup lookup = new Lookup(link.spec().id(), keys.hashCode());
-        if (failed.put(lookup, true) != null) {
-            failed.remove(lookup);
-            return false;
+        Visit visit = new Visit(request.context().connectionId, keys.hashCode(), link.generation(), route);
+        int count = Objects.requireNonNullElse(lookups.get(visit), 0) + 1;
+        lookups.put(visit, count);
+        if (!isPowerOfFour(count) || answer.hasError()) {
+            return answer;
         }
-        broker.requests().fail(request, Errors.COORDINATOR_NOT_AVAILABLE.exception());
-        return true;
+        if (asked.keyType() != CoordinatorType.TRANSACTION.id()) {
+            return request.body().getErrorResponse(0, Errors.COORDINATOR_NOT_AVAILABLE.exception());
+        }
+        // A producer takes the address from its own broker list, and renews that if it lacks the ID.
+        if (request.header().apiVersion() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+            answer.data().setNodeId(BrokerLists.UNLISTED);
+        }
+        answer.data().coordinators().forEach(each -> each.setNodeId(BrokerLists.UNLISTED));
+        return answer;
+    }
+
+    private static boolean isPowerOfFour(int count) {
+        return Integer.bitCount(count) == 1 && Integer.numberOfTrailingZeros(count) % 2 == 0;
     }
 
     private boolean mayShareIds(List<Node> theirs) {

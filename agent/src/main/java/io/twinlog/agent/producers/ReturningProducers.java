@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AddOffsetsToTxnResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
@@ -45,6 +48,8 @@ final class ReturningProducers {
     private static final int DEFAULT_TIMEOUT_MS = 60_000;
     /** From this version of EndTxn on, the answer carries the producer's next ID and epoch. */
     private static final short END_GIVES_IDENTITY = 5;
+
+    private static final short INIT_KNOWS_FENCED = 4;
 
     private final Broker broker;
     private final Handover handover;
@@ -166,7 +171,17 @@ final class ReturningProducers {
                 && end.committed()) {
             return confirm(request, entry, (short) (interruption.liveFrom() + 1));
         }
-        return standing != Standing.FENCED && mustAbort(request, asked, entry);
+        return (standing != Standing.FENCED && mustAbort(request, asked, entry)) || refuseEpoch(request);
+    }
+
+    /** Kafka fences every other request at a closed entry, but fails on this one, which librdkafka would repeat for ever. */
+    private boolean refuseEpoch(Request request) {
+        return request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID
+                && fail(
+                        request,
+                        request.header().apiVersion() >= INIT_KNOWS_FENCED
+                                ? Errors.PRODUCER_FENCED
+                                : Errors.INVALID_PRODUCER_EPOCH);
     }
 
     private boolean confirm(Request request, Entry survivor, short nextEpoch) {
@@ -191,8 +206,14 @@ final class ReturningProducers {
         if (request.body().data() instanceof InitProducerIdRequestData init) {
             return renew(request, asked, entry, init.transactionTimeoutMs());
         }
-        if (request.body() instanceof AddPartitionsToTxnRequest add && SequenceGaps.isJava(request.context())) {
+        boolean java = SequenceGaps.isJava(request.context());
+        if (request.body() instanceof AddPartitionsToTxnRequest add && java) {
             return addNothing(request, add, asked);
+        }
+        if (request.body().data() instanceof AddOffsetsToTxnRequestData add && !java && isPromoted(add.groupId())) {
+            // Refused here, librdkafka aborts without a word and keeps its ID. So it fails at the offsets themselves.
+            broker.requests().respond(request, new AddOffsetsToTxnResponse(new AddOffsetsToTxnResponseData()));
+            return true;
         }
         if (!(request.body().data() instanceof EndTxnRequestData end)) {
             return fail(request, Errors.UNKNOWN_PRODUCER_ID);
@@ -200,6 +221,10 @@ final class ReturningProducers {
         boolean givesIdentity = request.header().apiVersion() >= END_GIVES_IDENTITY;
         if (end.committed()) {
             return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : Errors.UNKNOWN_PRODUCER_ID);
+        }
+        if (!givesIdentity && !java) {
+            // Told this, librdkafka takes a new ID and then counts its abort as done.
+            return fail(request, Errors.UNKNOWN_PRODUCER_ID);
         }
         aborted.put(Identity.of(asked), true);
         return givesIdentity
@@ -230,6 +255,12 @@ final class ReturningProducers {
         }
         AbortableErrors.wake(broker, request);
         return fail(request, Errors.UNKNOWN_PRODUCER_ID);
+    }
+
+    /** Whether {@link AbortableErrors} words the refusal of this group's offsets. */
+    private boolean isPromoted(String group) {
+        Link link = broker.view().linkOfGroup(group);
+        return link != null && Handover.wasPromoted(broker.view(), link);
     }
 
     private int longestTimeoutMs() {

@@ -44,10 +44,7 @@ enum Client {
     List<String> command(String bootstrapServers, List<String> moreSettings) {
         List<String> command = new ArrayList<>(
                 switch (this) {
-                    case LIBRDKAFKA ->
-                        List.of(
-                                PYTHON.toString(),
-                                MODULE.resolve("src/test/python/application.py").toString());
+                    case LIBRDKAFKA -> python("application.py");
                     case JAVA_3_9 ->
                         java(MODULE.resolve("target/test-classes")
                                 + File.pathSeparator
@@ -58,6 +55,12 @@ enum Client {
         command.addAll(settings);
         command.addAll(moreSettings);
         return command;
+    }
+
+    static List<String> python(String script) {
+        return List.of(
+                PYTHON.toString(),
+                MODULE.resolve("src/test/python").resolve(script).toString());
     }
 
     private static List<String> java(String classPath) {
