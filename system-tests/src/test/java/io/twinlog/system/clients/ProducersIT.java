@@ -351,7 +351,9 @@ class ProducersIT {
     void checkNamesProducersThatAFlipWouldStrand() {
         send(producer(sandbox.west().direct(), Map.of("client.id", "left-behind")), PROBES, "direct");
 
-        assertThat(sandbox.run(WEST, "check").json().get("problems").toString()).contains("left-behind");
+        assertThat(sandbox.run(WEST, "check").json().get("problems"))
+                .filteredOn(problem -> problem.path("code").asText().equals("direct-producers"))
+                .anyMatch(problem -> problem.path("text").asText().contains("left-behind"));
     }
 
     @Test

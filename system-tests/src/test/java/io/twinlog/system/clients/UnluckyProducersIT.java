@@ -25,11 +25,13 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.protocol.Errors;
@@ -107,6 +109,7 @@ class UnluckyProducersIT {
                 LIMIT,
                 () -> east.produce(TRANSFERS, east.describe("stuck"), "stuck", 1) == Errors.NONE,
                 () -> "east still verifies");
+        assertThat(problems(EAST)).contains("transaction-verification");
         verifyPartitions(true);
         transactors.start("idle", 1);
         east.produceUntilAnswered(SEQUENCES, CROWD, 0);
@@ -191,6 +194,7 @@ class UnluckyProducersIT {
             identities.put(id, west.describe(id));
         }
         transactors.start(BUMPED, 1);
+        transactors.start(BUMPED, 1);
         TransactionDescription unheard = west.describe(BUMPED);
         identities.put(BUMPED, unheard);
         assertThat(west.renew(BUMPED, unheard.producerId(), unheard.producerEpoch(), 1)
@@ -205,6 +209,7 @@ class UnluckyProducersIT {
         commit(transactors.start(neighbour, 2), TRANSFERS, "neighbour");
         awaitTransfer(EAST, "neighbour");
         placeCoordinator(OFFLINE, List.of(103));
+        place(shadowOfAnotherCoordinator(), List.of(103));
         sandbox.stop(LAST_BROKER);
         sandbox.awaitPromotable(EAST);
         sandbox.cut(WEST, EAST);
@@ -220,6 +225,10 @@ class UnluckyProducersIT {
 
         east.disconnect();
         assertThat(east.produceUntilAnswered(SEQUENCES, LATE, 7).errorCode()).isZero();
+        Await.until(
+                LIMIT,
+                () -> problems(EAST).contains("transactions-unsettled"),
+                () -> "check is silent about a coordinator without its shadow");
     }
 
     @Test
@@ -256,6 +265,11 @@ class UnluckyProducersIT {
 
         JsonNode report = sandbox.twinlog(WEST, "rejoin");
 
+        assertThat(sandbox.twinlog(EAST, "history").path("events"))
+                .filteredOn(event -> event.path("kind").asText().equals("doubtful-commit"))
+                .extracting(
+                        event -> event.path("commit").path("transactional_id").asText())
+                .containsExactlyInAnyOrder("repeats", "goes-on");
         assertThat(report.get("lost_commits")).extracting(JsonNode::asText).containsExactly("goes-on");
     }
 
@@ -294,6 +308,10 @@ class UnluckyProducersIT {
     @Order(10)
     void aProducerThatNeverHeardOfItsNextEpochOutlastsAFailoverAndAMoveButNoNewInstance() throws Exception {
         TransactionDescription old = identities.get(BUMPED);
+        assertThat(east.renew(BUMPED, old.producerId(), old.producerEpoch() - 1, 1)
+                        .error())
+                .as("the instance before it")
+                .isEqualTo(Errors.PRODUCER_FENCED);
         Wire.Given held = east.renew(BUMPED, old.producerId(), old.producerEpoch(), 1);
         assertThat(held.error()).as("after the failover").isEqualTo(Errors.NONE);
         Wire.Given lost = east.renew(BUMPED, held.producerId(), held.epoch(), 1);
@@ -319,15 +337,30 @@ class UnluckyProducersIT {
     }
 
     private void placeCoordinator(String id, List<Integer> brokers) {
+        place(east.transactionLog(id), brokers);
+    }
+
+    private TopicPartition shadowOfAnotherCoordinator() {
+        try (Admin admin = admin(EAST)) {
+            String shadow = get(admin.listTopics(new ListTopicsOptions().listInternal(true))
+                            .names())
+                    .stream()
+                    .filter(name -> name.startsWith("__twinlog") && name.endsWith(".transactions"))
+                    .findFirst()
+                    .orElseThrow();
+            return new TopicPartition(shadow, east.transactionLog(OFFLINE).partition() == 0 ? 1 : 0);
+        }
+    }
+
+    private void place(TopicPartition partition, List<Integer> brokers) {
         try (Admin admin = admin(EAST)) {
             var replicas = Optional.of(new NewPartitionReassignment(brokers));
-            get(admin.alterPartitionReassignments(Map.of(east.transactionLog(id), replicas))
-                    .all());
+            get(admin.alterPartitionReassignments(Map.of(partition, replicas)).all());
             Await.until(
                     LIMIT,
                     () -> get(admin.listPartitionReassignments().reassignments())
                             .isEmpty(),
-                    () -> "the coordinator's log has not moved");
+                    () -> partition + " has not moved");
         }
     }
 
@@ -339,6 +372,10 @@ class UnluckyProducersIT {
                             List.of(new AlterConfigOp(setting, AlterConfigOp.OpType.SET))))
                     .all());
         }
+    }
+
+    private List<String> problems(String cluster) {
+        return sandbox.run(cluster, "check").json().path("problems").findValuesAsText("code");
     }
 
     private Admin admin(String cluster) {
