@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -235,6 +236,7 @@ class UnluckyProducersIT {
     @Order(6)
     void thatCoordinatorKnowsTheOldWritersProducersOnceItIsBack() {
         sandbox.start(LAST_BROKER);
+        Brokers.awaitTopic(sandbox, EAST, "__transaction_state");
 
         assertThat(east.commit(identities.get(OFFLINE), OFFLINE, 5)).isEqualTo(Errors.NONE);
         commitAfterFlip(offline, TRANSFERS, "offline after");
