@@ -47,7 +47,7 @@ Most wrong answers needed an unclean election on the writer, so ten runs of noth
 
 `chaos` itself passed seeds 1101 and 1102 at 0888929 and 996bfbd. Seed 1103 ran beside the second, and we stopped it when the machine's memory ran out. With capped heaps, 80001 and 80002
 ran side by side at half the speed, and so wrote twice as much. We stopped one at its sixth step, and the other filled the disk at its ninth. So two at once gain nothing. At 4ad68db, 73114 passed and 73109 failed: a coordinator stored a version 1 producer's new epoch just as it was being stopped, and the next
-one fenced the retry. Kafka does not store the previous epoch. That is read from its log and code, and was not tried without the agent.
+one fenced the retry. Kafka does not store the previous epoch. The agent [now does](assumptions-about-clients.md#a-new-epoch-whose-answer-was-lost).
 
 The refused failover was the command's mistake. The driver's disk was wiped before it had answered, the next driver finished the flip, and the repeated
 order met a cluster that was already the writer. An ID in the order would tell it from a command to the wrong cluster, but needs a change to what is stored.

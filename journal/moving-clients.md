@@ -45,7 +45,8 @@ A coordinator's request is never kept. Its client may repeat it, and a late EndT
   `RunningClientsIT`, and four of four producers with one frozen broker a side. My reading, from its behaviour and not its
   source, is that it keeps its coordinator's old address while look-ups give the same node ID. Failing only the first look-up
   moved one of the four within 29 s. Failing every other one moved eight of eight, in about 8 s. The test's own failure was
-  not reproduced, so the same cause there is an inference.
+  not reproduced, so the same cause there is an inference. The source later bore the reading out, and showed the rule
+  [to be wrong](assumptions-about-clients.md#equal-node-ids).
 
 ## Crossing before the link opens
 
