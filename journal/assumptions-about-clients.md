@@ -52,6 +52,7 @@ Each was staged, and its test failed without the change.
 | A group coordinator with the old one's node ID | librdkafka kept the old address, unless a commit happened to be refused | See below | The same |
 | Every other look-up of a transaction coordinator fails | librdkafka dropped its coordinator about once a second, flip or not | See below | The same |
 | A transaction coordinator with the old one's node ID | librdkafka dialled the dead region for as long as we waited, 30 s | See below | The same, though not in every run |
+| "Out of order" behind refused batches | librdkafka numbers them all anew, which repeats one that was stored but not acknowledged, as when a lease ends and returns (read, not run) | The connection is closed, so it starts from its first batch | `UnluckyProducersIT` |
 
 ### Equal node IDs
 
@@ -79,7 +80,4 @@ that field, and making such producers abort would break the promise of a pause. 
 
 ## Left as it is
 
-- librdkafka answers "out of order" behind refused batches by numbering them all anew, which repeats one that was stored but not acknowledged. A lease would have
-  to end during one request and return between the next two. Read, not staged. Closing the connection in place of that answer, as is done
-  at a failover's gap, would mend it, but changes the path that the drills of unclean elections have proved.
 - Java takes `POLICY_VIOLATION` as fatal from a coordinator, and librdkafka retries it from InitProducerId. Both mean a wrong setup, and the manual says so.

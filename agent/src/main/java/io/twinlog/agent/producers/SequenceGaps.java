@@ -52,7 +52,7 @@ public final class SequenceGaps implements Component {
     /** A batch outside any transaction is appended by the thread that took its request. */
     private final ThreadLocal<RequestContext> sender = new ThreadLocal<>();
 
-    /** Where a batch was refused, and those behind it may already be on their way. */
+    /** Where a client other than Java's had a batch refused, and those behind it may already be on their way. */
     private final Recent<Lane, Boolean> refused = new Recent<>(MAX_REMEMBERED);
     /** Where the refusal in the making stands for "out of order", which Kafka would log with a stack trace. */
     private final Recent<Lane, Boolean> outOfOrder = new Recent<>(MAX_REMEMBERED);
@@ -124,6 +124,11 @@ public final class SequenceGaps implements Component {
     private boolean mayCross(Link link, Batch batch, ProducerStateEntry last) {
         TopicPartition partition = batch.partition();
         RequestContext client = sender.get();
+        if (client != null && refused.get(new Lane(client.connectionId, partition)) != null) {
+            // Told "out of order" here, librdkafka would renumber the refused batches too, of which one may be stored.
+            toClose.put(client.connectionId, true);
+            throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+        }
         // The fence refuses batches on a link's first writer too.
         boolean unknown = last.producerEpoch() == Sequences.NONE;
         if (client == null || !(unknown || Handover.wasPromoted(broker.view(), link))) {
@@ -139,10 +144,8 @@ public final class SequenceGaps implements Component {
         } else if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
             checkLossIsFinal(link, partition);
             outOfOrder.put(lane, true);
-        } else if (refused.get(lane) == null) {
-            return true;
         } else {
-            toClose.put(client.connectionId, true);
+            return true;
         }
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
     }

@@ -146,6 +146,23 @@ class UnluckyProducersIT {
 
     @Test
     @Order(3)
+    void anotherClientIsToldOfAGapOnlyOnAConnectionThatHadNoBatchRefused() {
+        assertThat(west.produceUntilAnswered(SEQUENCES, NEW_OTHER, 9).errorCode())
+                .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+        long stored = west.produceUntilAnswered(SEQUENCES, NEW_OTHER, 2).baseOffset();
+        assertThat(west.produce(SEQUENCES, NEW_OTHER, 3, 2).errorCode()).isEqualTo(Errors.INVALID_REQUIRED_ACKS.code());
+
+        assertThat(west.produce(SEQUENCES, NEW_OTHER, 4, -1).errorCode())
+                .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+
+        for (int sequence = 2; sequence <= 4; sequence++) {
+            assertThat(west.produceUntilAnswered(SEQUENCES, NEW_OTHER, sequence).baseOffset())
+                    .isEqualTo(stored + sequence - 2);
+        }
+    }
+
+    @Test
+    @Order(3)
     void theSameHoldsInATransactionOfTheFirstProtocol() {
         TransactionDescription idle = west.describe("idle");
         assertThat(west.begin(idle, "idle", UNTOUCHED)).isEqualTo(Errors.NONE);
