@@ -83,9 +83,31 @@ A follower's corrupt record of size 0 is Kafka's own where a former leader trunc
 file's pages and shortens the file in place, and the fetcher logs the error and asks again. The allowance needs that truncation in the
 former leader's log. A truncation that the agent makes as leader, at a cut or a rejoin, excuses nothing.
 
+## Transactions that time out in two elections
+
+`chaos` seed 80003 failed `no-fatal-error`: five producers were fenced after Kafka had rolled their transactions back for the 60 s timeout.
+They had begun a second before the first of two elections killed the brokers. The two took 32 and 46 s, and the second starts as soon as all
+replicas are in sync. Each of the five had a record for a partition on both of the brokers that it stops. That partition and the
+coordinator were both usable for two or three seconds in 68, while the load generator kept the machine full.
+
+| Suspect | Evidence |
+|---|---|
+| The lease, or a refusal while the standby was cut off | Those partitions acknowledged other producers within 2 s of having two replicas in sync, with the standby still cut off. The wait for the standby does not apply to transactional batches |
+| A marker hold | None of the five commits had been decided. Another 36 transactions took as long, and ended as the restarted brokers came into sync. Of ten that we traced, nine had markers that Kafka refused for too few replicas, and one had no coordinator |
+| Slower starts | Real, but made up for. Side by side, six restarts of three killed brokers with 600 partitions served after 6.4 s with the agent and 4.3 s without, and were in sync after 7.0 and 6.9 s |
+| The roll after a truncation | 0.5 s of one broker's 5.2 s of truncating. Kafka's producer snapshots took 3.9 s |
+
+Both elections side by side under a lighter load, once, took 56 + 37 s with the agent and 48 + 38 s without. No transaction timed out on either,
+so the fencing itself was not reproduced on stock Kafka. The five were 9 s or more past their timeout, which exceeds that difference too.
+Which of all these are fenced is a race, lost here by about a second, with the sweep that a coordinator makes 10 s after its start.
+
+A longer timeout or a shorter fault would have changed the test, and a window of time would excuse a stall that the product causes.
+So the allowance needs the coordinator's own log to show that it was still down when the transaction was due. A producer that is fenced by
+a broker that was up by then still fails the drill, although the elections may be to blame.
+
 ## What it cannot see
 
 A follower that differs from its leader for a while and agrees again by the end. Two writers that overlap for less than the
 100 ms between direct writes. What an unclean election excuses, which [tears.md](tears.md) narrows. What a failover loses of the last
 15 s before the trouble, as long as it reports it and no reader of the standby had seen it. A classic member that the product made
-rejoin during a fault.
+rejoin during a fault. A stall of the product's between two elections, in a transaction that they then keep past its timeout.

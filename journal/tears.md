@@ -19,7 +19,7 @@ others, with the transactions that have a record or a marker there. A marker nam
 that producer's latest records. An election on other machines has no tear, and is still limited only by time.
 
 A torn transaction is left out only in the partitions where it is torn, and must be whole in the rest. Fatal client errors are
-no longer excused at all. The only ones had been light groups whose offset lay beyond the log, which is now an event of its own.
+no longer excused by time, only for [one kind of timeout](checker.md#transactions-that-time-out-in-two-elections). The only ones had been light groups whose offset lay beyond the log, which is now an event of its own.
 
 ## The pipeline's alarms
 

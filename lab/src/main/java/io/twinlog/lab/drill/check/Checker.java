@@ -61,7 +61,9 @@ public final class Checker {
                     unread + " partitions were not read at the end, so nothing is known of them or of transactions");
         }
         timeline.problems().forEach(problem -> findings.add(Rule.STEPS_DONE, problem));
+        ElectionTimeouts timeouts = new ElectionTimeouts(evidence, transactions, nodeLogs);
         evidence.general(Failed.class)
+                .filter(failure -> !timeouts.explain(failure))
                 .forEach(failure -> findings.add(
                         Rule.NO_FATAL_ERROR,
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
@@ -73,6 +75,9 @@ public final class Checker {
         Map<String, Number> figures = flipFigures(timeline, flips);
         steady.addTo(figures);
         compaction.addTo(figures);
+        if (timeouts.count() > 0) {
+            figures.put("producers_timed_out", timeouts.count());
+        }
         return new Verdict(findings.violations(), figures, flips);
     }
 

@@ -16,7 +16,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What a failover lets be lost, and when the drill was undisturbed. The checker's only other allowances are in {@link Tears}.
+ * What a failover lets be lost, and when the drill was undisturbed. The writer's unclean elections are left to {@link Tears}
+ * and {@link ElectionTimeouts}.
  */
 final class Excuses {
     /** How long a reader may go on handing out records that it had already fetched. */

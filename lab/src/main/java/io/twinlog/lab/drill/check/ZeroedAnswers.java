@@ -1,27 +1,22 @@
 package io.twinlog.lab.drill.check;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import static io.twinlog.lab.drill.check.LogLines.TIME;
+import static io.twinlog.lab.drill.check.LogLines.TIME_FORMAT;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Explains the corrupt record that a stock follower logs when its former leader truncates while its answer is still in the
  * socket. That holds the file's own pages, and a truncation fills those with zeros.
  */
 final class ZeroedAnswers {
-    private static final String TIME = "^\\[([-\\d]+ [:\\d]+,\\d+)\\] ";
-    private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss,SSS");
     private static final Pattern CORRUPT = Pattern.compile(TIME
             + "ERROR \\[ReplicaFetcher replicaId=(\\d+), leaderId=(\\d+), fetcherId=\\d+\\] Found invalid messages during fetch"
             + " for partition (\\S+) offset \\d+ \\(kafka\\.server\\.ReplicaFetcherThread\\)"
@@ -45,7 +40,7 @@ final class ZeroedAnswers {
         Pattern truncation = Pattern.compile(TIME + "INFO \\[ReplicaFetcher replicaId=" + error.group(3)
                 + ", .*\\] Truncating partition " + Pattern.quote(error.group(4)) + " with .* due to leader epoch");
         return logs.stream()
-                .flatMap(ZeroedAnswers::lines)
+                .flatMap(LogLines::of)
                 .map(truncation::matcher)
                 .filter(Matcher::find)
                 .filter(found -> {
@@ -53,13 +48,5 @@ final class ZeroedAnswers {
                     return !truncated.isAfter(logged) && truncated.isAfter(logged.minus(LONGEST_PAUSE));
                 })
                 .anyMatch(found -> spent.add(error.group(2) + found.group()));
-    }
-
-    private static Stream<String> lines(Path log) {
-        try {
-            return Files.lines(log, StandardCharsets.ISO_8859_1);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

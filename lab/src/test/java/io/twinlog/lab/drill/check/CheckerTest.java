@@ -30,6 +30,10 @@ import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.sandbox.Usage;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +41,12 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test plants one wrong in an honest story and requires that the checker names it. */
 class CheckerTest {
@@ -391,5 +400,153 @@ class CheckerTest {
         assertBroken(Rule.LOSS_BOUNDED, Client.describe(old.id()));
         story.faults.add(new Fault("cut the line", us(38), us(40), 0));
         story.assertPasses();
+    }
+
+    /** Elections last from second 100 to 132 and on to 178. The transaction begins at 107, so it is due at 167. */
+    @Nested
+    class ATransactionThatTimesOutInTwoElections {
+        private static final String FENCED = "org.apache.kafka.common.errors.ProducerFencedException";
+        private static final String STARTED = "[KafkaRaftServer nodeId=103] Kafka Server started";
+        private static final String ROLLBACK =
+                "Completed rollback of ongoing transaction for transactionalId drill-transactor-0 due to timeout";
+
+        private final long transaction = Story.TRANSACTOR.id(9);
+
+        @TempDir
+        Path dir;
+
+        @BeforeEach
+        void plant() throws IOException {
+            story.endUs = us(300);
+            story.faults.addAll(List.of(election(100, 117, 132), election(132.1, 153, 178)));
+            story.events.add(new Ended(transaction, 2, Outcome.UNKNOWN, us(107), us(108), us(177)));
+            story.events.add(new Failed(Story.TRANSACTOR, FENCED, us(177.2)));
+            story.logs.add(log("103", line(173, STARTED) + line(176, ROLLBACK)));
+        }
+
+        @Test
+        void isCountedAndExcused() throws IOException {
+            story.assertPasses();
+            assertThat(story.check().figures()).containsEntry("producers_timed_out", 1);
+        }
+
+        @ParameterizedTest
+        @CsvSource({
+            "170.1, 176, true",
+            // Its coordinator was back in time, or would have been without the agent.
+            "169.9, 176, false",
+            // The rollback came before the start, or belongs to a later transaction.
+            "173, 172, false",
+            "173, 177.1, false"
+        })
+        void onlyIfItsCoordinatorWasStillDown(double started, double rolledBack, boolean excused) throws IOException {
+            log("103", line(started, STARTED) + line(rolledBack, ROLLBACK));
+            assertExcused(excused);
+        }
+
+        @Test
+        void notByAnotherBrokersStartOrAnotherProducersRollback() throws IOException {
+            log("103", line(173, STARTED) + line(176, ROLLBACK.replace("-0", "-01")));
+            assertExcused(false);
+            story.logs.add(log("102", line(149, STARTED) + line(176, ROLLBACK)));
+            assertExcused(false);
+        }
+
+        @ParameterizedTest
+        @CsvSource({
+            "106.9, 117, 132, 132.9, 166.9, 178, true",
+            // It began before the first, or after that had elected.
+            "107.1, 117, 132, 132.1, 153, 178, false",
+            "100, 106.9, 132, 132.1, 153, 178, false",
+            // It had time between them.
+            "100, 117, 132, 133.1, 153, 178, false",
+            // It was due before the second had elected, or the broker started after that was over.
+            "100, 117, 132, 132.1, 167.1, 178, false",
+            "100, 117, 132, 132.1, 153, 172.9, false",
+            // One alone outlasted the timeout.
+            "100, 117, 132, 132.1, 153, 192, true",
+            "100, 117, 132, 132.1, 153, 192.2, false",
+            "71.9, 117, 132, 132.1, 153, 178, false"
+        })
+        void onlyIfTheyFilledItsTime(
+                double start, double elected, double end, double again, double reelected, double over, boolean excused)
+                throws IOException {
+            story.faults.clear();
+            story.faults.addAll(List.of(election(start, elected, end), election(again, reelected, over)));
+            assertExcused(excused);
+        }
+
+        @Test
+        void notInAnyOtherFault() throws IOException {
+            story.faults.add(new Fault("pause witness", us(140), us(141), 0));
+            assertExcused(false);
+            story.faults.set(2, election(176, 177, 190));
+            assertExcused(false);
+            story.faults.remove(2);
+            story.faults.set(1, new Fault("restart east", us(132.1), us(178), 0));
+            assertExcused(false);
+            story.faults.set(1, new Fault("an election noted by hand", us(132.1), us(178), us(153)));
+            assertExcused(false);
+            story.faults.remove(1);
+            assertExcused(false);
+        }
+
+        /** The same story, beginning on either side of the end of the rejoin, or of the flip. */
+        @ParameterizedTest
+        @CsvSource({"64, FAILOVER, false", "66, FAILOVER, true", "44, SWITCHOVER, false", "46, SWITCHOVER, true"})
+        void notInAFlipOrARejoin(double began, Step step, boolean excused) throws IOException {
+            story.step = step;
+            story.faults.clear();
+            story.faults.add(election(began - 7, began + 10, began + 25));
+            story.faults.add(election(began + 25, began + 46, began + 71));
+            story.retell(new Ended(transaction, 2, Outcome.UNKNOWN, us(began), us(began + 1), us(began + 70)));
+            log("103", line(began + 66, STARTED) + line(began + 69, ROLLBACK));
+            assertExcused(excused);
+        }
+
+        @Test
+        void notForAnotherErrorOrASecondOne() throws IOException {
+            story.events.add(new Failed(Story.TRANSACTOR, FENCED, us(179)));
+            assertExcused(false);
+            story.events.removeIf(Failed.class::isInstance);
+            story.events.add(new Failed(Story.TRANSACTOR, "InvalidPidMappingException", us(177.2)));
+            assertExcused(false);
+        }
+
+        @Test
+        void notOnceItsProducerHasGoneOn() throws IOException {
+            story.retell(new Ended(transaction, 2, Outcome.REFUSED, us(107), us(108), us(177)));
+            assertExcused(false);
+            story.retell(new Ended(transaction, 2, Outcome.UNKNOWN, us(107), us(108), us(177)));
+            story.events.add(new Ended(transaction + 1, 0, Outcome.UNKNOWN, us(177), us(177), us(177.1)));
+            assertExcused(false);
+        }
+
+        @Test
+        void mustStillBeWholeAndAborted() throws IOException {
+            story.store(story.send(DEBITS, Story.TRANSACTOR, transaction, 5, 107));
+            assertBroken(Rule.TRANSACTION_WHOLE, "transactor-0#9");
+            story.store(story.send(CREDITS, Story.TRANSACTOR, transaction, 5, 107));
+            assertExcused(false);
+        }
+
+        private void assertExcused(boolean excused) throws IOException {
+            assertThat(story.check().violations())
+                    .filteredOn(violation -> violation.rule().equals(Rule.NO_FATAL_ERROR.toString()))
+                    .hasSize(excused ? 0 : 1);
+        }
+
+        private Path log(String broker, String text) throws IOException {
+            return Files.writeString(dir.resolve(broker), text);
+        }
+
+        private static Fault election(double start, double elected, double end) {
+            return new Fault("an unclean election on west", us(start), us(end), us(elected), Map.of());
+        }
+
+        private static String line(double second, String text) {
+            var time = Instant.ofEpochMilli(us(second) / 1_000).atZone(ZoneId.systemDefault());
+            return "[" + LogLines.TIME_FORMAT.format(time) + "] INFO " + text + "\n";
+        }
     }
 }

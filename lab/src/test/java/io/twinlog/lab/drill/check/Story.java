@@ -23,6 +23,7 @@ import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,6 +74,8 @@ final class Story implements Recording {
     final Map<Integer, Suffix> suffixes = new HashMap<>();
     final Map<Integer, Suffix> dropped = new HashMap<>();
     final List<Fault> faults = new ArrayList<>();
+    final List<Path> logs = new ArrayList<>();
+    long endUs = us(100);
     Step step = Step.FAILOVER;
     private int sequence;
 
@@ -248,12 +251,12 @@ final class Story implements Recording {
     Verdict check() throws IOException {
         Timeline timeline = new Timeline(
                 0,
-                us(100),
+                endUs,
                 List.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped)),
                 step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes, undone)),
                 faults,
                 List.of());
-        return Checker.check(layout, timeline, this, List.of());
+        return Checker.check(layout, timeline, this, logs);
     }
 
     @Override
