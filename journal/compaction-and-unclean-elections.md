@@ -53,3 +53,19 @@ that would empty a copy that merely lags behind a rebuilt leader.
 
 Working this out showed one more case. A copy that is half made has gaps for records that it has yet to fetch, and when the election discards those it
 truncates nothing. A follower notices that its new leader ends, or begins its epoch, below the bound. The standby compares the epoch at the refill's end.
+
+## A cleaning that left no checkpoint
+
+Seed 82001 of `chaos-small` ended with one replica of six lacking a key's last value, at offset 953. Its successor at 1068 had been torn off by an election that
+kept the log below 1059, and the replica's checkpoint was 1052, so all looked safe. We looked for a marker beyond the tear again. But the cleaner's log had a
+cleaning of 1052 to 1075 that replaced the segments and never ended: the broker was killed just after. Kafka writes the checkpoint last, since a low one only
+costs it work. For a large log that gap is minutes long, and a truncation that interrupts the cleaner leaves the same state.
+
+| Option | Verdict |
+|---|---|
+| After a crash, assume that all closed segments were cleaned | No file, but the writer would report it to the standby, which would copy again for nothing |
+| Raise the bound of the copied gaps | It has no room for a transaction's marker, and the high watermark in its place would empty a standby at every tear |
+| Write Kafka's checkpoint early | After a crash its cleaner would skip keys that it had not finished with |
+| Store each cleaning's end before it begins | Chosen (`CleanerReach`). Two syncs a cleaning |
+
+`MirroringIT` removes the checkpoint of a stopped broker, and failed without the change.

@@ -10,6 +10,7 @@ import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -182,6 +183,8 @@ class MirroringIT {
                 .isGreaterThan(HOLD.toMillis());
 
         sandbox.stop("east/102");
+        // As if it had crashed after replacing the segments, which Kafka does before it writes this.
+        Files.delete(Path.of(east.broker(102).logDirs().get(0), "cleaner-offset-checkpoint"));
         sandbox.start("east/103");
         east.elect(partition, ElectionType.UNCLEAN, 103);
         sandbox.start("east/102");

@@ -150,6 +150,8 @@ enum Hook {
     MOVE_LOG("kafka.cluster.Partition", "maybeReplaceCurrentWithFutureReplica", 0, "mirror.MirrorAdvice$MoveLog"),
     /** Holds compaction below what both clusters will keep. */
     CLEAN("org.apache.kafka.storage.internals.log.LogToClean", Hook.CONSTRUCTOR, 4, "mirror.MirrorAdvice$Clean"),
+    /** Stores how far a cleaning will read, which Kafka does only once it has finished. */
+    BEGIN_CLEANING("org.apache.kafka.storage.internals.log.Cleaner", "doClean", 2, "mirror.MirrorAdvice$BeginCleaning"),
     /** Leaves a copy's retention to its source, and stops that of a writer that may have been deposed. */
     EXPIRE("org.apache.kafka.storage.internals.log.UnifiedLog", "deletableSegments", 1, "mirror.MirrorAdvice$Expire"),
     /** Moves a mirror's fetch session past what it was sent, so that its requests can be pipelined. */

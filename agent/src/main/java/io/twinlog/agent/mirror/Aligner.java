@@ -29,9 +29,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,7 +114,8 @@ final class Aligner {
         if (!described.state().phase().writerSide() || described.state().generation() != link.generation()) {
             throw new NoAnswer("the other cluster does not write generation " + link.generation());
         }
-        Map<TopicPartition, Long> cleanedBelow = Internals.cleanedBelow(broker);
+        ToLongFunction<UnifiedLog> cleanedBelow =
+                broker.service(Mirror.class).reach.now(broker);
         Iterator<SourceLogs.@Nullable SourceLog> logs = described.logs().iterator();
         List<Plan> changes = new ArrayList<>();
         List<Plan> aligned = new ArrayList<>();
@@ -224,6 +225,7 @@ final class Aligner {
         orPostpone(List.of(plan.copy()), () -> {
             UnifiedLog log = plan.copy().leader.log();
             gaps().forgetIfEmpty(log);
+            broker.service(Mirror.class).reach.lowerToEnd(log);
             if (refill) {
                 gaps().raise(log, plan.source().highWatermark());
             }

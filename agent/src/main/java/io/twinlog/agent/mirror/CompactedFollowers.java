@@ -16,10 +16,12 @@ import org.slf4j.LoggerFactory;
 final class CompactedFollowers {
     private final Broker broker;
     private final InheritedGaps gaps;
+    private final CleanerReach reach;
 
-    CompactedFollowers(Broker broker, InheritedGaps gaps) {
+    CompactedFollowers(Broker broker, InheritedGaps gaps, CleanerReach reach) {
         this.broker = broker;
         this.gaps = gaps;
+        this.reach = reach;
     }
 
     /** Returns whether the log has been emptied, so that the answer no longer fits it. */
@@ -45,6 +47,7 @@ final class CompactedFollowers {
             var replicas = broker.server().replicaManager();
             Moves.restart(replicas, replicas.getPartitionOrException(name));
         }
+        reach.lowerToEnd(log);
         gaps.fetched(log, records, answer.highWatermark(), leaderEpoch);
         // A leader that is itself being copied has yet to reach what its gaps rely on.
         Refills.stored(broker.view(), link, LinkView.id(log)).ifPresent(refill -> gaps.raise(log, refill.wholeAt()));

@@ -61,8 +61,8 @@ final class Internals {
         run(() -> WRITE.invoke(log.leaderEpochCache()));
     }
 
-    /** How far compaction has read each local log. Reads a file for each log directory. */
-    static Map<TopicPartition, Long> cleanedBelow(Broker broker) {
+    /** Where the last finished cleaning of each local log ended. */
+    static Map<TopicPartition, Long> cleanerCheckpoints(Broker broker) {
         Object logs = run(() -> get(broker.server(), "logManager"));
         LogCleaner cleaner = (LogCleaner) run(() -> get(logs, "cleaner"));
         return cleaner == null ? Map.of() : cleaner.cleanerManager().allCleanerCheckpoints();

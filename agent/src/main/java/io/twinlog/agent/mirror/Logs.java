@@ -11,12 +11,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -64,7 +64,7 @@ final class Logs {
     }
 
     /** @param others the eras of the log that it is compared with */
-    static Alignment.Log describe(UnifiedLog log, Map<TopicPartition, Long> cleanedBelow, List<Lineage.Era> others) {
+    static Alignment.Log describe(UnifiedLog log, ToLongFunction<UnifiedLog> cleanedBelow, List<Lineage.Era> others) {
         Lineage lineage = lineage(log);
         long conflict = Alignment.Log.NO_CONFLICT;
         for (Lineage.Era era : lineage.begunEarlierIn(others)) {
@@ -73,8 +73,7 @@ final class Logs {
                 conflict = Math.min(conflict, Math.min(era.start(), batch.baseOffset()));
             }
         }
-        return new Alignment.Log(
-                lineage, Math.min(cleanedBelow.getOrDefault(log.topicPartition(), 0L), lineage.end()), conflict);
+        return new Alignment.Log(lineage, Math.min(cleanedBelow.applyAsLong(log), lineage.end()), conflict);
     }
 
     /** A batch's start, or its end if it has lost records. Above the previous batch's end, that shows compaction. */

@@ -43,6 +43,7 @@ public final class Mirror implements Component, Openings {
     final EpochCheckpoints checkpoints = new EpochCheckpoints();
     final ProducerSnapshots snapshots = new ProducerSnapshots();
     final InheritedGaps gaps = new InheritedGaps();
+    final CleanerReach reach = new CleanerReach();
     final TornAnswers torn = new TornAnswers();
     final CompactedFollowers followers;
 
@@ -63,7 +64,7 @@ public final class Mirror implements Component, Openings {
         this.broker = broker;
         absences = new Absences(broker);
         refills = new Refills(broker, absences, gaps);
-        followers = new CompactedFollowers(broker, gaps);
+        followers = new CompactedFollowers(broker, gaps, reach);
         sourceLogs = new SourceLogs(broker);
         cleaning = new Cleaning(broker);
         elections = new Elections(broker, absences);

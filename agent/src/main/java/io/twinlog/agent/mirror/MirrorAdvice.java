@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.LogToClean;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
@@ -129,7 +130,7 @@ final class MirrorAdvice {
 
     static final class MoveLog {
         @Advice.OnMethodEnter
-        static void enter(@Advice.This Partition partition) {
+        static void enter(@Advice.This Partition partition) throws IOException {
             MirrorHooks.beforeMove(partition);
         }
     }
@@ -141,6 +142,13 @@ final class MirrorAdvice {
                 @Advice.Argument(1) long firstDirty,
                 @Advice.Argument(value = 2, readOnly = false) long end) {
             end = MirrorHooks.cleanBelow(log, firstDirty, end);
+        }
+    }
+
+    static final class BeginCleaning {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.Argument(0) LogToClean job) throws IOException {
+            MirrorHooks.beforeCleaning(job.log(), job.firstUncleanableOffset());
         }
     }
 

@@ -104,6 +104,7 @@ public final class MirrorHooks {
             Truncations.after(log, lastEpoch, droppedRecords);
             if (droppedRecords) {
                 mirror().gaps.truncated(log);
+                mirror().reach.lowerToEnd(log);
             }
         }
     }
@@ -144,11 +145,12 @@ public final class MirrorHooks {
                         .isPresent();
     }
 
-    public static void beforeMove(Partition partition) {
+    public static void beforeMove(Partition partition) throws IOException {
         var current = partition.log();
         var future = partition.futureLog();
         if (current.isDefined() && future.isDefined()) {
             mirror().gaps.copy(current.get(), future.get());
+            mirror().reach.raise(future.get(), mirror().reach.below(current.get()));
         }
     }
 
@@ -157,6 +159,13 @@ public final class MirrorHooks {
         return stock <= firstDirty
                 ? stock
                 : Math.max(firstDirty, Math.min(stock, mirror().cleaning.limit(log)));
+    }
+
+    public static void beforeCleaning(UnifiedLog log, long end) throws IOException {
+        // Also for a log that no link covers yet, and for the coordinators' own, which are mirrored under other names.
+        if (!mirror().broker.links().isEmpty()) {
+            mirror().reach.raise(log, end);
+        }
     }
 
     public static List<LogSegment> expiredSegments(UnifiedLog log, List<LogSegment> stock) {

@@ -119,7 +119,7 @@ final class Reconciler {
                 SourceLogs.SourceLog source = logs.next();
                 if (source != null) {
                     Alignment.Log own = Logs.describe(
-                            leader.log(), Map.of(), source.log().lineage().eras());
+                            leader.log(), log -> 0, source.log().lineage().eras());
                     int generation = described.state().generation();
                     long keepBelow = Alignment.of(
                                     own,

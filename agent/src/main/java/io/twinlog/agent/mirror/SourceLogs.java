@@ -15,14 +15,15 @@ import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** The writer's side of an alignment: describes the logs that a broker leads. */
@@ -75,7 +76,8 @@ final class SourceLogs {
         if (context != null) {
             peerListeners.add(context.listenerName.value());
         }
-        Map<TopicPartition, Long> cleanedBelow = Internals.cleanedBelow(broker);
+        ToLongFunction<UnifiedLog> cleanedBelow =
+                broker.service(Mirror.class).reach.now(broker);
         Optional<Cuts> cuts = view.cuts(link);
         List<@Nullable SourceLog> logs = new ArrayList<>();
         for (Wanted wanted : call.partitions()) {

@@ -53,10 +53,10 @@ final class Truncations {
 
     /** Where a follower must truncate to. If it was compacted with what it now drops, it starts again. */
     static long followerOffset(Broker broker, UnifiedLog log, long offset) {
-        boolean spoilt =
-                (offset < log.activeSegment().baseOffset() || (log.config().compact && offset < log.logEndOffset()))
-                        && UndoneCommits.spoil(
-                                log, Internals.cleanedBelow(broker).getOrDefault(log.topicPartition(), 0L), offset);
+        boolean spoilt = (offset < log.activeSegment().baseOffset()
+                        || (log.config().compact && offset < log.logEndOffset()))
+                && UndoneCommits.spoil(
+                        log, broker.service(Mirror.class).reach.now(broker).applyAsLong(log), offset);
         return spoilt || dropsInherited(broker, log, offset) ? Math.min(offset, log.logStartOffset()) : offset;
     }
 
