@@ -42,7 +42,7 @@ Each round took new seeds of `chaos-small`, chosen beforehand, on the commit tha
 | 69dfbd9, with a stricter checker | 3 of 4 | | [A write whose client had left](moving-clients.md#a-write-whose-client-had-left) was stored at a failover |
 | 4ad68db | 5 of 5 | 3 of 3 | |
 
-The last round does not show that no fault is left. Several of those above struck once in 30 to 100 runs, and the corrupt record's cause is still there.
+The last round does not show that no fault is left. Several of those above struck once in 30 to 100 runs, and the next rounds found more.
 Most wrong answers needed an unclean election on the writer, so ten runs of nothing else found more than thirty mixed ones.
 
 `chaos` itself passed seeds 1101 and 1102 at 0888929 and 996bfbd. Seed 1103 ran beside the second, and we stopped it when the machine's memory ran out. With capped heaps, 80001 and 80002
