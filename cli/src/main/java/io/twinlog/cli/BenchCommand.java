@@ -43,7 +43,7 @@ final class BenchCommand extends Narrated {
             names = "--steps",
             paramLabel = "NAME",
             split = ",",
-            defaultValue = "steady,lag,catch_up,first_copy,failover",
+            defaultValue = "steady,commit,lag,catch_up,first_copy,failover",
             description = "What to measure.")
     Set<Plan.Step> steps;
 

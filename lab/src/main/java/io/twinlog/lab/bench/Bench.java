@@ -41,7 +41,7 @@ public final class Bench {
             Pair twinlog = pairs.get(Contender.TWINLOG);
             if (twinlog != null && plan.steps().contains(Step.FIRST_COPY)) {
                 narrator.accept("Lag beside a first copy");
-                twinlog.figures.lagBesideFirstCopy().add(twinlog.lagBesideFirstCopy());
+                twinlog.measureFirstCopy();
                 twinlog.checkAndDiscard();
             }
             if (plan.steps().contains(Step.FAILOVER)) {
@@ -74,6 +74,12 @@ public final class Bench {
         for (int round = 1; round <= plan.rounds(Step.STEADY); round++) {
             narrator.accept("Steady traffic, round " + round);
             inTurn(round).forEach(pair -> pair.figures.steady().add(pair.steady()));
+        }
+        for (int round = 1; round <= plan.rounds(Step.COMMIT); round++) {
+            narrator.accept("Transactions, round " + round);
+            inTurn(round).stream()
+                    .filter(pair -> !pair.contender.isMirrorMaker())
+                    .forEach(pair -> pair.commits().ifPresent(pair.figures.commits()::add));
         }
         if (plan.steps().contains(Step.LAG)) {
             narrator.accept("Lag");

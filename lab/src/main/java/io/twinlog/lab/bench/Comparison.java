@@ -8,6 +8,7 @@ import static io.twinlog.lab.bench.Contender.TWINLOG_BATCHED;
 import static java.util.stream.Collectors.joining;
 
 import io.twinlog.lab.bench.Figures.CatchUp;
+import io.twinlog.lab.bench.Figures.Commits;
 import io.twinlog.lab.bench.Figures.Steady;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,8 +18,8 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
-/** The outcome of a benchmark. Ratios are Twinlog's median over the other's. */
-public record Comparison(Map<Contender, Figures> contenders, Map<String, Double> ratios) {
+/** The outcome of a benchmark. Ratios are Twinlog's median over the other's, and growths its median less stock Kafka's. */
+public record Comparison(Map<Contender, Figures> contenders, Map<String, Double> ratios, Map<String, Double> growths) {
     /** Catch-up is set against whichever setting of MirrorMaker did better. A ratio needs its contenders and its step. */
     static Comparison of(Map<Contender, Figures> all) {
         ToDoubleFunction<Contender> speed = medians(all, Figures::catchUp, CatchUp::mbS);
@@ -52,7 +53,22 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                     added.applyAsDouble(TWINLOG_BATCHED) / added.applyAsDouble(MM2_BATCHED));
         }
         ratios.values().removeIf(ratio -> ratio.isNaN());
-        return new Comparison(all, ratios);
+        return new Comparison(all, ratios, growths(all));
+    }
+
+    private static Map<String, Double> growths(Map<Contender, Figures> all) {
+        Map<String, Double> growths = new LinkedHashMap<>();
+        if (all.containsKey(TWINLOG) && all.containsKey(STOCK)) {
+            growths.put("commit_p99_growth_ms", overStock(medians(all, Figures::commits, Commits::p99Ms)));
+            growths.put(
+                    "transaction_p99_growth_ms", overStock(medians(all, Figures::commits, Commits::transactionP99Ms)));
+        }
+        growths.values().removeIf(growth -> growth.isNaN());
+        return growths;
+    }
+
+    private static double overStock(ToDoubleFunction<Contender> figure) {
+        return figure.applyAsDouble(TWINLOG) - figure.applyAsDouble(STOCK);
     }
 
     /** Every round, and then the ratios. */
@@ -64,8 +80,14 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                 "Produce ms, p50/p99",
                 Figures::steady,
                 round -> "%.1f/%.1f".formatted(round.produceP50Ms(), round.produceP99Ms()));
-        table(lines, "Lag ms, p50/p99/worst partition's p99", Figures::lag, Comparison::text);
+        table(
+                lines,
+                "Commit ms, p50/p99/whole transaction's p99",
+                Figures::commits,
+                round -> "%.1f/%.1f/%.1f".formatted(round.p50Ms(), round.p99Ms(), round.transactionP99Ms()));
+        table(lines, "Lag ms, p50/p99/worst partition's p99 (produce p99)", Figures::lag, Comparison::text);
         table(lines, "The same beside a first copy", Figures::lagBesideFirstCopy, Comparison::text);
+        table(lines, "The first copy, seconds", Figures::firstCopySeconds, "%.1f"::formatted);
         table(
                 lines,
                 "Catch-up MB/s (ms to the first record)",
@@ -78,6 +100,7 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                 Figures::groups,
                 group -> "%d s: %d/%d".formatted(group.secondsBehind(), group.reread(), group.skipped()));
         ratios.forEach((name, ratio) -> lines.add("%-30s %.2f".formatted(name, ratio)));
+        growths.forEach((name, growth) -> lines.add("%-30s %.1f".formatted(name, growth)));
         return String.join("\n", lines);
     }
 
@@ -98,7 +121,8 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
     }
 
     private static String text(Figures.Lag lag) {
-        return "%.0f/%.0f/%.0f".formatted(lag.p50Ms(), lag.p99Ms(), lag.worstPartitionP99Ms());
+        return "%.0f/%.0f/%.0f (%.0f)"
+                .formatted(lag.p50Ms(), lag.p99Ms(), lag.worstPartitionP99Ms(), lag.produceP99Ms());
     }
 
     private static String text(Cpu cpu) {

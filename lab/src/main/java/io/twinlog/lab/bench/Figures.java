@@ -8,15 +8,28 @@ import java.util.stream.LongStream;
 /** What was measured of one contender, with one entry for each round. */
 public record Figures(
         List<Steady> steady,
+        List<Commits> commits,
         List<Lag> lag,
         List<Lag> lagBesideFirstCopy,
+        List<Double> firstCopySeconds,
         List<CatchUp> catchUp,
         List<Resumption> groups) {
     /** Produce latency runs from when a record was due until it was acknowledged. */
     public record Steady(Cpu cores, double produceP50Ms, double produceP99Ms) {}
 
-    /** From the writer's acknowledgement until a consumer on the standby has the record. */
-    public record Lag(double p50Ms, double p99Ms, double worstPartitionP99Ms) {}
+    /**
+     * The call that commits, once the transaction's records are acknowledged.
+     *
+     * @param transactionP99Ms from when a transaction was due until it was committed
+     */
+    public record Commits(double p50Ms, double p99Ms, double transactionP99Ms) {}
+
+    /**
+     * From the writer's acknowledgement until a consumer on the standby has the record.
+     *
+     * @param produceP99Ms shows whether the writer took the rate meanwhile
+     */
+    public record Lag(double p50Ms, double p99Ms, double worstPartitionP99Ms, double produceP99Ms) {}
 
     /** @param firstRecordMs the part of the time that went by before any record was seen to have arrived */
     public record CatchUp(double mbS, Cpu secondsPerGb, double firstRecordMs) {}
@@ -25,7 +38,14 @@ public record Figures(
     public record Resumption(int secondsBehind, long reread, long skipped) {}
 
     Figures() {
-        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        this(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
     }
 
     static <T> double median(List<T> rounds, ToDoubleFunction<T> figure) {

@@ -39,8 +39,14 @@ final class FirstCopy implements AutoCloseable {
         sandbox.twinlog(Sandbox.EAST, "link", "alter", "--exclude-topics", "none");
     }
 
-    void checkAndDiscard() {
+    /** Returns the seconds that it waited. */
+    double awaitEnd() {
+        long startNanos = System.nanoTime();
         Await.until(LIMIT, () -> standby.records() == records, () -> "The first copy did not end; see the logs.");
+        return (System.nanoTime() - startNanos) / 1e9;
+    }
+
+    void checkAndDiscard() {
         if (!writer.digests().equals(standby.digests())) {
             throw new Refusal("The first copy differs from its source; see " + sandbox.dir() + ".");
         }

@@ -70,7 +70,8 @@ final class LagRound {
         return new Lag(
                 percentileMs(samples().mapToLong(lag), 50),
                 percentileMs(samples().mapToLong(lag), 99),
-                worst);
+                worst,
+                percentileMs(samples().mapToLong(i -> sent.acknowledgedNanos()[i] - sent.dueNanos(i)), 99));
     }
 
     private void read(KafkaConsumer<byte[], byte[]> consumer) {

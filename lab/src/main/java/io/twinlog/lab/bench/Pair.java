@@ -5,6 +5,7 @@ import static io.twinlog.lab.bench.Figures.percentileMs;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.bench.Figures.CatchUp;
+import io.twinlog.lab.bench.Figures.Commits;
 import io.twinlog.lab.bench.Figures.Lag;
 import io.twinlog.lab.bench.Figures.Resumption;
 import io.twinlog.lab.bench.Figures.Steady;
@@ -53,6 +54,7 @@ final class Pair implements AutoCloseable {
     private final Producers producers;
     private final Groups groups;
     private @Nullable Mirror mirror;
+    private @Nullable Transactions transactions;
     private long discarded;
 
     Pair(Contender contender, Plan plan, Data data, Path dir, int basePort) {
@@ -61,11 +63,16 @@ final class Pair implements AutoCloseable {
         sandbox = Sandbox.up(dir, options(contender, plan, basePort));
         writer = new Site(connection(sandbox, sandbox.east().direct()), data.partitions());
         standby = new Site(connection(sandbox, sandbox.west().direct()), data.partitions());
-        String applications = contender.isTwinlog()
-                ? sandbox.east().clients()
-                : sandbox.east().direct();
-        producers = new Producers(connection(sandbox, applications), data, plan.recordsPerS());
+        producers = new Producers(applications(), data, plan.recordsPerS());
         groups = new Groups(writer, standby);
+    }
+
+    private Map<String, Object> applications() {
+        return connection(
+                sandbox,
+                contender.isTwinlog()
+                        ? sandbox.east().clients()
+                        : sandbox.east().direct());
     }
 
     /** One user does everything, since only it exists on both clusters from the start. */
@@ -124,6 +131,10 @@ final class Pair implements AutoCloseable {
                 new MirrorMaker(sandbox, plan.mirrorMakerLibs(), contender == Contender.MM2_BATCHED);
         };
         awaitCopied();
+        // MirrorMaker does not copy transactions as such.
+        if (plan.steps().contains(Plan.Step.COMMIT) && !contender.isMirrorMaker()) {
+            transactions = new Transactions(sandbox, applications());
+        }
     }
 
     boolean mirrors() {
@@ -138,8 +149,7 @@ final class Pair implements AutoCloseable {
                 catchUp(Math.min(WARM_UP_MB, plan.backlogMb()));
                 checkAndDiscard();
             }
-            producers.steady(plan.recordsPerS(), Math.max(1, plan.warmUpSeconds() / turns));
-            awaitCopied();
+            withTransactions(Math.max(1, plan.warmUpSeconds() / turns));
         }
         // The readers, and the standby's code that serves them, are cold too.
         if (mirrors() && plan.steps().contains(Plan.Step.LAG)) {
@@ -165,18 +175,35 @@ final class Pair implements AutoCloseable {
         return new Steady(cores, percentileMs(LongStream.of(nanos), 50), percentileMs(LongStream.of(nanos), 99));
     }
 
+    Optional<Commits> commits() {
+        return withTransactions(plan.seconds());
+    }
+
+    /** Steady traffic, and transactions beside it if this pair has them. */
+    private Optional<Commits> withTransactions(int seconds) {
+        CompletableFuture<Sent> sending =
+                Threads.start(() -> producers.steady(plan.recordsPerS(), LEAD_IN_S + seconds));
+        Optional<Commits> commits = Optional.ofNullable(transactions).map(some -> some.run(seconds));
+        Futures.await(sending);
+        awaitCopied();
+        if (transactions != null && mirrors()) {
+            transactions.awaitCopied();
+        }
+        return commits;
+    }
+
     Lag lag() {
         return new LagRound(plan, standby, producers).measure();
     }
 
-    Lag lagBesideFirstCopy() {
+    void measureFirstCopy() {
         try (FirstCopy copy = new FirstCopy(sandbox, plan)) {
             CompletableFuture<Lag> measuring = Threads.start(this::lag);
             Threads.sleep(Duration.ofSeconds(LEAD_IN_S));
             copy.begin();
-            Lag lag = Futures.await(measuring);
+            figures.firstCopySeconds().add(copy.awaitEnd());
+            figures.lagBesideFirstCopy().add(Futures.await(measuring));
             copy.checkAndDiscard();
-            return lag;
         }
     }
 
@@ -251,6 +278,9 @@ final class Pair implements AutoCloseable {
     @Override
     public void close() {
         producers.close();
+        if (transactions != null) {
+            transactions.close();
+        }
         writer.close();
         standby.close();
         if (mirror != null) {

@@ -38,6 +38,7 @@ public record Plan(
     /** What can be measured. */
     public enum Step {
         STEADY,
+        COMMIT,
         LAG,
         CATCH_UP,
         FIRST_COPY,
