@@ -111,6 +111,9 @@ final class BenchCommand extends Narrated {
             description = "For every node and MirrorMaker, such as a profiler's.")
     List<String> jvmOptions = new ArrayList<>();
 
+    @Option(names = "--broker-setting", paramLabel = "NAME=VALUE", description = "A Kafka setting for every cluster.")
+    Map<String, String> brokerSettings = new TreeMap<>();
+
     @Option(names = "--agent-setting", paramLabel = "NAME=VALUE", description = "A line of Twinlog's node settings.")
     Map<String, String> agentSettings = new TreeMap<>();
 
@@ -142,6 +145,7 @@ final class BenchCommand extends Narrated {
                 secured,
                 libs,
                 jvmOptions,
+                brokerSettings,
                 agentSettings);
         Path folder = dir == null ? Files.createTempDirectory("twinlog-bench") : dir;
         Comparison comparison = new Bench(plan, folder, basePort, this::narrate).run();

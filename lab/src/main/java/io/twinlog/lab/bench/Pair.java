@@ -106,6 +106,7 @@ final class Pair implements AutoCloseable {
             options.secured().setting("super.users", "User:CN=east;User:CN=west;User:" + User.OPERATOR.login());
         }
         plan.jvmOptions().forEach(options::jvmOption);
+        plan.brokerSettings().forEach(options::setting);
         if (contender == Contender.TWINLOG_BATCHED) {
             options.agentSetting("mirror.interval.ms", "150");
         }

@@ -33,6 +33,7 @@ public record Plan(
         boolean secured,
         Path mirrorMakerLibs,
         List<String> jvmOptions,
+        Map<String, String> brokerSettings,
         Map<String, String> agentSettings) {
 
     /** What can be measured. */

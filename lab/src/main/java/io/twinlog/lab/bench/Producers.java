@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** The writer's stock producers. Each call sends the next records of the data, so none is sent twice. */
 final class Producers implements AutoCloseable {
     private static final int FEWEST = 4;
-    private static final int RECORDS_PER_S_EACH = 250_000;
+
+    /** A producer sends one batch of a partition at a time, so more would queue for the hottest. */
+    private static final int RECORDS_PER_S_EACH = 125_000;
+
     private static final Map<String, Object> SETTINGS = Map.of(
             "acks",
             "all",
@@ -46,7 +49,7 @@ final class Producers implements AutoCloseable {
         connection.putAll(SETTINGS);
         if (recordsPerS > RECORDS_PER_S_EACH) {
             // Each batch takes its whole size from the buffer, which so many half-empty ones would exhaust.
-            connection.putAll(Map.of("linger.ms", 20, "batch.size", 32_768));
+            connection.putAll(Map.of("linger.ms", 20, "batch.size", 65_536));
         }
         for (int i = 0; i < Math.max(FEWEST, recordsPerS / RECORDS_PER_S_EACH); i++) {
             producers.add(new KafkaProducer<>(connection, new ByteArraySerializer(), new ByteArraySerializer()));
