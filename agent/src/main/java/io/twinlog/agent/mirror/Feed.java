@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -55,6 +56,7 @@ final class Feed {
     /** Holds one tap of each copy at most. */
     private final Queue<Tap> arrivals = new ConcurrentLinkedQueue<>();
 
+    private final AtomicBoolean deserted = new AtomicBoolean();
     private final FetchStream stream = new FetchStream();
     private final AnswerSize size;
 
@@ -103,6 +105,11 @@ final class Feed {
         if (stopped) {
             tap.release(null);
         }
+    }
+
+    /** A tap has moved to another feed. Until this one drops it, the source sends its records on both. */
+    void deserted() {
+        deserted.set(true);
     }
 
     /** Gets ready for taps that other feeds serve, and returns whether one would be fetched at once. */
@@ -226,6 +233,9 @@ final class Feed {
             if (tap.isLive()) {
                 stream.add(tap);
             }
+        }
+        if (deserted.getAndSet(false)) {
+            stream.removeEnded();
         }
         long now = System.nanoTime();
         boolean spent = owner.throttle().isSpent(now);

@@ -109,6 +109,7 @@ final class Feeds {
                 Feed to = feed(lane, tap.route(), nowNanos);
                 if (to.prepare(nowNanos)) {
                     copy.move(tap, to);
+                    from.deserted();
                 }
             }
             settled &= !moves && !from.hasBacklog();
