@@ -204,7 +204,11 @@ final class Feed {
             heardNanos = System.nanoTime();
             while (isWanted()) {
                 review();
+                boolean wasPrompt = prompt;
                 prompt = expectsTaps() && inFlight.stream().noneMatch(Sent::waitsLong);
+                if (prompt && !wasPrompt) {
+                    owner.wake();
+                }
                 // All feeds keep one beat, so that their answers come together and followers fetch them at once.
                 long due = (Math.floorDiv(sentNanos, paceNanos) + 1) * paceNanos;
                 long untilDue = backlog ? 0 : due - System.nanoTime();
@@ -278,10 +282,12 @@ final class Feed {
         // Only now, so that a follower's one fetch carries all of it.
         grown.forEach(leader -> MirrorHooks.mirror().resting.stir(leader.partition()));
         grown.forEach(Leader::wakeReaders);
-        if (leftBehind && !backlog) {
-            owner.unsettle();
-        }
+        boolean fellBehind = leftBehind && !backlog;
         backlog = leftBehind;
+        if (fellBehind) {
+            owner.unsettle();
+            owner.wake();
+        }
         queuedNanos = Math.max(0, delayNanos - IDLE_IN_FLIGHT * TimeUnit.MILLISECONDS.toNanos(IDLE_WAIT_MS));
         idle = grown.isEmpty();
         size.answered(answerBytes, delayNanos);

@@ -94,7 +94,8 @@ final class Feeds {
             Copy copy = tap.copy();
             Feed from = tap.feed();
             boolean suspect = from.lane().forBacklog() || from.hasBacklog();
-            boolean away = copy.detour.isAway(suspect && copy.lagNanos(nowNanos) > BACKLOG_NANOS, nowNanos);
+            boolean lags = copy.lagNanos(nowNanos) > BACKLOG_NANOS || tap.lacksWhatItFound();
+            boolean away = copy.detour.isAway(suspect && lags, nowNanos);
             Lane lane;
             if (copy.shadow != null && (away || width > 1)) {
                 lane = new Lane(source, false, SHADOW_LANE);

@@ -26,7 +26,9 @@ public final class AnswerSize {
 
     /** A backlog needs throughput, also where other traffic delays every answer, however small. */
     public static AnswerSize forBacklog() {
-        return new AnswerSize(1_000);
+        AnswerSize size = new AnswerSize(1_000);
+        size.bytes = 4 * FIRST;
+        return size;
     }
 
     public int next(int limit) {
