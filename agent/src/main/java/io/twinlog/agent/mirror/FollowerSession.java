@@ -80,9 +80,10 @@ public final class FollowerSession {
                 read.addLast(wanted);
             }
         }
+        int room = copies.hasLiveTraffic() ? 0 : params.maxBytes;
         for (var wanted : read) {
             Rest rest = behind.get(wanted._1());
-            fetch.partitions.addOne(rest == null ? wanted : rest.withRoom(params.maxBytes / behind.size()));
+            fetch.partitions.addOne(rest == null ? wanted : rest.withRoom(room / behind.size()));
         }
         return fetch;
     }
