@@ -292,13 +292,6 @@ final class Feed {
         idle = grown.isEmpty();
         size.answered(answerBytes, delayNanos);
         if (!lane.forBacklog() && !idle) {
-            if (lane.number() >= 0
-                    && answerBytes < 64 << 10
-                    && grown.stream()
-                            .anyMatch(one -> !io.twinlog.core.link.Internal.isTwinlogs(
-                                    one.name().topic()))) {
-                MirrorHooks.mirror().resting.noteLiveTraffic();
-            }
             width.answered(answerBytes, delayNanos);
         }
         heardNanos = System.nanoTime();

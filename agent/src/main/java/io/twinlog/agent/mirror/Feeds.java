@@ -153,9 +153,7 @@ final class Feeds {
     int maxAnswerBytes(Lane lane) {
         long limit = throttle.limit();
         long all = limit > 0 ? Math.min(limit / 8, MEMORY_BYTES) : MEMORY_BYTES;
-        int most = lane.forBacklog() && !MirrorHooks.mirror().resting.hasLiveTraffic()
-                ? BACKLOG_ANSWER_BYTES
-                : LEVEL_ANSWER_BYTES;
+        int most = lane.forBacklog() ? BACKLOG_ANSWER_BYTES : LEVEL_ANSWER_BYTES;
         return (int) Math.max(MIN_ANSWER_BYTES, Math.min(most, all / Math.max(1, feeds.size())));
     }
 }

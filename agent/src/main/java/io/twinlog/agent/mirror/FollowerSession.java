@@ -80,10 +80,9 @@ public final class FollowerSession {
                 read.addLast(wanted);
             }
         }
-        int room = copies.hasLiveTraffic() ? 0 : params.maxBytes;
         for (var wanted : read) {
             Rest rest = behind.get(wanted._1());
-            fetch.partitions.addOne(rest == null ? wanted : rest.withRoom(room / behind.size()));
+            fetch.partitions.addOne(rest == null ? wanted : rest.withRoom(params.maxBytes / behind.size()));
         }
         return fetch;
     }

@@ -30,7 +30,6 @@ final class RestingCopies {
     private final Map<TopicPartition, Map<Integer, FollowerSession.Rest>> rests = new ConcurrentHashMap<>();
 
     private volatile boolean mirroring;
-    private volatile long liveUntilNanos = System.nanoTime();
 
     RestingCopies(Broker broker) {
         this.broker = broker;
@@ -90,16 +89,6 @@ final class RestingCopies {
     void reconsider() {
         mirroring = broker.links().stream().anyMatch(link -> link.phase().mirrors());
         sessions.values().forEach(FollowerSession::reconsider);
-    }
-
-    /** Copies that keep up have got records. */
-    void noteLiveTraffic() {
-        liveUntilNanos = System.nanoTime() + 500_000_000;
-    }
-
-    /** While so, backlogs take small steps, since those records wait behind each one. */
-    boolean hasLiveTraffic() {
-        return liveUntilNanos - System.nanoTime() > 0;
     }
 
     void tidy() {
