@@ -75,6 +75,7 @@ final class Feed {
     private int answerBytes;
     private boolean idle;
     private boolean leftBehind;
+    private boolean newTaps;
 
     /** @param waitsLong whether the source may hold it, and so the requests behind it, for long */
     private record Sent(long nanos, boolean waitsLong) {}
@@ -236,6 +237,7 @@ final class Feed {
         for (Tap tap = arrivals.poll(); tap != null; tap = arrivals.poll()) {
             if (tap.isLive()) {
                 stream.add(tap);
+                newTaps = true;
             }
         }
         if (deserted.getAndSet(false)) {
@@ -286,8 +288,12 @@ final class Feed {
         backlog = leftBehind;
         if (fellBehind) {
             owner.unsettle();
+        }
+        // Only for new taps, since a busy feed falls behind many times a second.
+        if (fellBehind && newTaps) {
             owner.wake();
         }
+        newTaps &= grown.isEmpty();
         queuedNanos = Math.max(0, delayNanos - IDLE_IN_FLIGHT * TimeUnit.MILLISECONDS.toNanos(IDLE_WAIT_MS));
         idle = grown.isEmpty();
         size.answered(answerBytes, delayNanos);

@@ -94,6 +94,7 @@ final class Feeds {
             Copy copy = tap.copy();
             Feed from = tap.feed();
             boolean suspect = from.lane().forBacklog() || from.hasBacklog();
+            // A backlog that the alignment found is no passing burst, so it need not age first.
             boolean lags = copy.lagNanos(nowNanos) > BACKLOG_NANOS || tap.lacksWhatItFound();
             boolean away = copy.detour.isAway(suspect && lags, nowNanos);
             Lane lane;

@@ -26,9 +26,7 @@ public final class AnswerSize {
 
     /** A backlog needs throughput, also where other traffic delays every answer, however small. */
     public static AnswerSize forBacklog() {
-        AnswerSize size = new AnswerSize(1_000);
-        size.bytes = 4 * FIRST;
-        return size;
+        return new AnswerSize(1_000);
     }
 
     public int next(int limit) {
