@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -56,7 +55,6 @@ final class Feed {
     /** Holds one tap of each copy at most. */
     private final Queue<Tap> arrivals = new ConcurrentLinkedQueue<>();
 
-    private final AtomicBoolean deserted = new AtomicBoolean();
     private final FetchStream stream = new FetchStream();
     private final AnswerSize size;
 
@@ -75,7 +73,6 @@ final class Feed {
     private int answerBytes;
     private boolean idle;
     private boolean leftBehind;
-    private boolean newTaps;
 
     /** @param waitsLong whether the source may hold it, and so the requests behind it, for long */
     private record Sent(long nanos, boolean waitsLong) {}
@@ -106,11 +103,6 @@ final class Feed {
         if (stopped) {
             tap.release(null);
         }
-    }
-
-    /** A tap has moved to another feed. Until this one drops it, the source sends its records on both. */
-    void deserted() {
-        deserted.set(true);
     }
 
     /** Gets ready for taps that other feeds serve, and returns whether one would be fetched at once. */
@@ -205,11 +197,7 @@ final class Feed {
             heardNanos = System.nanoTime();
             while (isWanted()) {
                 review();
-                boolean wasPrompt = prompt;
                 prompt = expectsTaps() && inFlight.stream().noneMatch(Sent::waitsLong);
-                if (prompt && !wasPrompt) {
-                    owner.wake();
-                }
                 // All feeds keep one beat, so that their answers come together and followers fetch them at once.
                 long due = (Math.floorDiv(sentNanos, paceNanos) + 1) * paceNanos;
                 long untilDue = backlog ? 0 : due - System.nanoTime();
@@ -237,11 +225,7 @@ final class Feed {
         for (Tap tap = arrivals.poll(); tap != null; tap = arrivals.poll()) {
             if (tap.isLive()) {
                 stream.add(tap);
-                newTaps = true;
             }
-        }
-        if (deserted.getAndSet(false)) {
-            stream.removeEnded();
         }
         long now = System.nanoTime();
         boolean spent = owner.throttle().isSpent(now);
@@ -284,16 +268,10 @@ final class Feed {
         // Only now, so that a follower's one fetch carries all of it.
         grown.forEach(leader -> MirrorHooks.mirror().resting.stir(leader.partition()));
         grown.forEach(Leader::wakeReaders);
-        boolean fellBehind = leftBehind && !backlog;
-        backlog = leftBehind;
-        if (fellBehind) {
+        if (leftBehind && !backlog) {
             owner.unsettle();
         }
-        // Only for new taps, since a busy feed falls behind many times a second.
-        if (fellBehind && newTaps) {
-            owner.wake();
-        }
-        newTaps &= grown.isEmpty();
+        backlog = leftBehind;
         queuedNanos = Math.max(0, delayNanos - IDLE_IN_FLIGHT * TimeUnit.MILLISECONDS.toNanos(IDLE_WAIT_MS));
         idle = grown.isEmpty();
         size.answered(answerBytes, delayNanos);

@@ -94,9 +94,7 @@ final class Feeds {
             Copy copy = tap.copy();
             Feed from = tap.feed();
             boolean suspect = from.lane().forBacklog() || from.hasBacklog();
-            // A backlog that the alignment found is no passing burst, so it need not age first.
-            boolean lags = copy.lagNanos(nowNanos) > BACKLOG_NANOS || tap.lacksWhatItFound();
-            boolean away = copy.detour.isAway(suspect && lags, nowNanos);
+            boolean away = copy.detour.isAway(suspect && copy.lagNanos(nowNanos) > BACKLOG_NANOS, nowNanos);
             Lane lane;
             if (copy.shadow != null && (away || width > 1)) {
                 lane = new Lane(source, false, SHADOW_LANE);
@@ -111,7 +109,6 @@ final class Feeds {
                 Feed to = feed(lane, tap.route(), nowNanos);
                 if (to.prepare(nowNanos)) {
                     copy.move(tap, to);
-                    from.deserted();
                 }
             }
             settled &= !moves && !from.hasBacklog();

@@ -155,10 +155,7 @@ final class LinkMirror {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (tap == null
-                    && !isHalted(link, copy.leader.name().topic())
-                    && isInBand(link, copy)
-                    && copy.claim(now)) {
+            } else if (!isHalted(link, copy.leader.name().topic()) && isInBand(link, copy) && copy.claim(now)) {
                 claimed.add(copy);
             }
         }

@@ -48,12 +48,6 @@ final class Tap {
         return source;
     }
 
-    /** Whether the copy is still short of where the source ended at the alignment. */
-    boolean lacksWhatItFound() {
-        var log = copy.leader.partition().log();
-        return log.isDefined() && log.get().logEndOffset() < source.highWatermark();
-    }
-
     boolean isLive() {
         return copy.tap() == this && copy.leader.leads();
     }
