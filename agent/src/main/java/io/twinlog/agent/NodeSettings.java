@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeSettings {
     private static final String PROTOCOL = AdminClientConfig.SECURITY_PROTOCOL_CONFIG;
     private static final String INTERVAL = "mirror.interval.ms";
-    private static final int DEFAULT_INTERVAL_MS = 40;
+    private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
 
     private final @Nullable Path file;
