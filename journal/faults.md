@@ -41,6 +41,9 @@ Each round took new seeds of `chaos-small`, chosen beforehand, on the commit tha
 | ad8d3d9 | 30 of 30 | 3 of 3 | |
 | 69dfbd9, with a stricter checker | 3 of 4 | | [A write whose client had left](moving-clients.md#a-write-whose-client-had-left) was stored at a failover |
 | 4ad68db | 5 of 5 | 3 of 3 | |
+| 9f43b46 | 4 of 4 | | |
+| d0666db, two of them with mostly unclean elections | 3 of 4 | | [A cleaning that left no checkpoint](compaction-and-unclean-elections.md#a-cleaning-that-left-no-checkpoint) cost one replica a value |
+| a2aa1b3, likewise | 4 of 4 | | |
 
 The last round does not show that no fault is left. Several of those above struck once in 30 to 100 runs, and the next rounds found more.
 Most wrong answers needed an unclean election on the writer, so ten runs of nothing else found more than thirty mixed ones.
@@ -48,6 +51,9 @@ Most wrong answers needed an unclean election on the writer, so ten runs of noth
 `chaos` itself passed seeds 1101 and 1102 at 0888929 and 996bfbd. Seed 1103 ran beside the second, and we stopped it when the machine's memory ran out. With capped heaps, 80001 and 80002
 ran side by side at half the speed, and so wrote twice as much. We stopped one at its sixth step, and the other filled the disk at its ninth. So two at once gain nothing. At 4ad68db, 73114 passed and 73109 failed: a coordinator stored a version 1 producer's new epoch just as it was being stopped, and the next
 one fenced the retry. Kafka does not store the previous epoch. The agent [now does](assumptions-about-clients.md#a-new-epoch-whose-answer-was-lost).
+
+Seed 80003, at 9f43b46, [stored a retry twice](forgotten-batches.md). It also failed for five transactions that the drill's own elections had kept past their timeout, which the
+[checker](checker.md) now excuses.
 
 The refused failover was the command's mistake. The driver's disk was wiped before it had answered, the next driver finished the flip, and the repeated
 order met a cluster that was already the writer. An ID in the order would tell it from a command to the wrong cluster, but needs a change to what is stored.
