@@ -64,6 +64,9 @@ librdkafka changes a coordinator's address only when the ID changes or a look-up
 | Fail a connection's first, fourth, sixteenth and so on, once the link has flipped | Settles. But a producer takes the address from its own broker list, and an idle one never renews that: stuck in four runs of six |
 | The same, but tell a producer of a node ID that no list has | Chosen. It forgets the coordinator and asks for the brokers |
 
+The rule first applied to every client but Java's. One that dials anew for each look-up, as kafka-go does by its source, would never have got a coordinator.
+So it now goes by the library's name.
+
 ### A new epoch whose answer was lost
 
 Seed 73109 of `chaos` fenced a version 1 producer that repeated InitProducerId at a new coordinator. Kafka tells such a repeat from a zombie by the last epoch,
