@@ -6,16 +6,25 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
+import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -35,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RestingLibrdkafkaIT {
     private static final String SOURCE = "source";
     private static final String SINK = "sink";
+    private static final Duration LIMIT = Duration.ofSeconds(30);
 
     private Sandbox sandbox;
     private Process pipeline;
@@ -102,6 +112,21 @@ class RestingLibrdkafkaIT {
     @Order(5)
     void failedLookUpsDoNotKeepItFromSettlingOnItsCoordinator() throws IOException {
         assertThat(step("rest")).isEqualTo("keeps its coordinator");
+    }
+
+    @Test
+    @Order(6)
+    void anotherLibraryGetsItsCoordinatorAtAConnectionsFirstLookUp() {
+        Endpoint writer = Endpoint.parse(sandbox.east().brokers().get(0).address(Node.CLIENTS));
+        try (KafkaConnection other = KafkaConnection.open(writer, Dialer.of(Map::of), LIMIT)) {
+            // With no greeting first, which would give the Java client's name.
+            var answer = other.exchange(
+                    new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData().setKey("another"))
+                            .build((short) 3),
+                    LIMIT);
+
+            assertThat(answer.errorCounts()).containsOnlyKeys(Errors.NONE);
+        }
     }
 
     private String step(String name) throws IOException {
