@@ -145,9 +145,9 @@ and a failover. The newer benchmark also warms its readers, and reads every copy
 - **The miss in produce p99 looks like warm-up.** With 15 s of it the ratio was 1.16 to 1.43, and with 45 s it is 1.06 to 1.11. The second window of aaebd12 was the better one in each run.
 - **Steady CPU against batched MirrorMaker fell from 1.06 to 0.62, and still misses 0.5.** Of the 1.9 cores that Twinlog adds, about 1.3 are the standby's, which
   replicates on every 20 ms beat. Two designs went at that: [cheaper follower fetches](twin-leaders.md), which is in these figures, and a 150 ms beat, which has only
-  the cold trial above. The profile by thread is that of 0.1.0. A beat between the two was not measured.
+  the cold trial above. The profile by thread is that of 0.1.0. A beat between the two came [later](#a-40-ms-beat).
 - **Catch-up missed 2.5 in all three runs,** and is no faster than the baseline's beyond the noise. The earlier 2.89 came from a backlog of 2 GB and a MirrorMaker that
-  ran at 680 to 780 MB/s; here it reached 880. A catch-up of many seconds has still not been timed.
+  ran at 680 to 780 MB/s; here it reached 880. [Later runs](backlogs.md) timed 8 GB, and met the target.
 - Twinlog's groups re-read and skipped nothing in all six runs. MirrorMaker's re-read 600 to 9,200 records.
 
 ## Deleting records frees no space
@@ -155,3 +155,27 @@ and a failover. The newer benchmark also warms its readers, and reads every copy
 The newer benchmark left 21 to 22 GB of memory free, and the baseline's, which deletes nothing, 27 to 32. Kafka's code explains it: after
 `deleteRecords` it removes a segment only once there is a later one, and hardly any partition here fills its first. So a run needs room for all that it sends, which is
 probably what ended the five-pair runs. Lowering `retention.ms` for a moment would roll and remove the last segment too; that is not built.
+
+## A 40 ms beat
+
+Commits 0310242 (20 ms) and 0aa8ca2 (40 ms) ran in turn on an idle 32-core machine, with the commands for
+[commits](../docs/performance.md#commits) and for [small records](../docs/performance.md#two-million-small-records-a-second).
+
+| | 20 ms | 40 ms |
+|---|---|---|
+| The standby's steady cores | 1.79, 1.40, 1.48 | 1.16, 1.05, 1.13 |
+| `steady_cpu_ratio_batched` | 0.75, 0.68, 0.76 | 0.53, 0.52, 0.57 |
+| `produce_p99_ratio` | 1.33, 1.11, 0.99 | 1.18, 1.01, 1.19 |
+| Growth of commit p99, ms | 6.2, 5.5, 4.0 | 0.4, 5.1, 9.6 |
+| Lag p50 at 2 million records a second, ms | 66, 63, 66 | 79, 79, 80 |
+| Its p99 | 205, 120, 208 | 145, 144, 161 |
+| The worst partition's p99 | 272, 145, 277 | 176, 171, 259 |
+
+The slower beat saves a quarter of the standby's CPU, still misses 0.5, and adds 13 ms to the median lag. So the default stays 20 ms.
+Both miss the lag target at that rate, and their tails overlap. We have no profile of it.
+
+## The producers could not send 2 million records a second
+
+Six runs with eight producers gave a worst partition's p99 of 120 to 344 ms. They do not count: produce p99 was 3.3 to 5.7 s, so the rate was not
+delivered. A request holds one batch of a partition, and by our arithmetic the hottest needed more requests than a connection gets answered.
+Sixteen producers with batches of 64 KiB keep within half a second. Each lag figure now comes with the produce p99 of the same window.
