@@ -172,7 +172,12 @@ Commits 0310242 (20 ms) and 0aa8ca2 (40 ms) ran in turn on an idle 32-core machi
 | The worst partition's p99 | 272, 145, 277 | 176, 171, 259 |
 
 The slower beat saves a quarter of the standby's CPU, still misses 0.5, and adds 13 ms to the median lag. So the default stays 20 ms.
-Both miss the lag target at that rate, and their tails overlap. We have no profile of it.
+Both miss the lag target at that rate, and their tails overlap.
+
+One more run, at 99a9d41, had 247 ms and counted each thread's time. No part of mirroring was near its limit: the three feeds used 0.44 cores together, and the
+whole standby 3.3. No collector pause was over 24 ms. The benchmark's own producers and readers used 13.8 cores and the writer 7.7, and 8 were idle on average. Still, the
+busy threads waited for a core for 30 to 80% as long as they ran, and the writer's own produce p99 was 235 ms. So the tail looks like bursts that fill the shared
+machine. Separate machines would show whether that is all of it.
 
 ## The producers could not send 2 million records a second
 
