@@ -38,6 +38,10 @@ final class Elections {
         electing = Thread.currentThread();
         newLeader = !partition.isLeader();
         elected = partition;
+        var log = partition.log();
+        if (newLeader && log.isDefined() && !absences.of(log.get()).isEmpty()) {
+            Moves.interrupt(broker.server().replicaManager(), partition);
+        }
     }
 
     /** Whether Kafka is recording the start of a local epoch, as opposed to an appended batch's. */
@@ -63,7 +67,10 @@ final class Elections {
         if (truncated) {
             // A copy can get again what compaction removed for the sake of its suffix. Any other log keeps what it has.
             boolean copy = Logs.isCopy(broker.view(), partition.topic());
-            partition.truncateTo(copy ? Truncations.followerOffset(broker, log, keepBelow) : keepBelow, false);
+            long offset = copy ? Truncations.followerOffset(broker, log, keepBelow) : keepBelow;
+            // A move's log too, which the partition does not know yet after a restart.
+            partition.truncateTo(offset, true);
+            partition.truncateTo(offset, false);
         }
         if (!broker.isCurrent(broker.view())) {
             return true;

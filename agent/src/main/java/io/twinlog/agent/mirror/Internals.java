@@ -13,6 +13,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import kafka.cluster.Partition;
+import kafka.server.AbstractFetcherManager;
+import kafka.server.ReplicaAlterLogDirsManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.epoch.LeaderEpochFileCache;
@@ -24,6 +26,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 final class Internals {
     private static final Field LOCK = field(Partition.class, "leaderIsrUpdateLock");
     private static final Field LOG_LOCK = field(UnifiedLog.class, "lock");
+    private static final Field MOVERS_LOCK = field(AbstractFetcherManager.class, "lock");
     private static final Field FOLLOWERS = field(Partition.class, "remoteReplicasMap");
     private static final Method RAISE = method(Partition.class, "maybeIncrementLeaderHW", UnifiedLog.class, long.class);
     private static final Method ASSIGN = method(LeaderEpochFileCache.class, "assign", EpochEntry.class);
@@ -42,6 +45,10 @@ final class Internals {
 
     static Object lock(UnifiedLog log) {
         return run(() -> LOG_LOCK.get(log));
+    }
+
+    static Object lock(ReplicaAlterLogDirsManager movers) {
+        return run(() -> MOVERS_LOCK.get(movers));
     }
 
     @SuppressWarnings("unchecked")

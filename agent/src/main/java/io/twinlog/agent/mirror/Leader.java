@@ -27,6 +27,7 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerState;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.server.replica.ReplicaState;
+import org.apache.kafka.server.util.LockUtils;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     /** Runs work that appends, if this broker still leads and the condition holds, and returns whether it ran. */
     boolean shared(BooleanSupplier condition, Runnable work) {
-        return locked(Internals.lock(partition).readLock(), condition, work);
+        return LockUtils.inLock(Internals.lock(partition).readLock(), () -> ifLeading(condition, work));
     }
 
     /** The same for work that drops records: no append, read or election overlaps it. */
@@ -102,7 +103,7 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         Object before = end();
         Lock lock = Internals.lock(partition).writeLock();
         boolean ran =
-                Moves.whileStill(broker.server().replicaManager(), partition, () -> locked(lock, condition, work));
+                Moves.whileStill(broker.server().replicaManager(), partition, lock, () -> ifLeading(condition, work));
         // A waiting fetch looks at all of its partitions, so waking it for each of them would take quadratic time.
         if (end() != before) {
             wakeReaders();
@@ -116,17 +117,12 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         return log.isDefined() ? log.get().logEndOffsetMetadata() : null;
     }
 
-    private boolean locked(Lock lock, BooleanSupplier condition, Runnable work) {
-        lock.lock();
-        try {
-            if (!leads() || isStopping() || !condition.getAsBoolean()) {
-                return false;
-            }
-            work.run();
-            return true;
-        } finally {
-            lock.unlock();
+    private boolean ifLeading(BooleanSupplier condition, Runnable work) {
+        if (!leads() || isStopping() || !condition.getAsBoolean()) {
+            return false;
         }
+        work.run();
+        return true;
     }
 
     /** Without its controller a broker stops as a leader, and Kafka closes the logs as if nobody wrote to them. */

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.store.StateCodec;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import kafka.cluster.Partition;
 import kafka.server.AbstractFetcherThread;
 import kafka.server.BrokerIdAndFetcherId;
@@ -30,14 +35,16 @@ class MovesTest extends WithBroker {
     private AbstractFetcherThread mover;
 
     @BeforeEach
-    void beginToMove() throws IOException {
+    void lead() throws IOException {
         node = new TestBroker(folder, Map.of());
         partition = node.host(TestBroker.ledBy(TestBroker.ID, LOCAL_EPOCH));
         leader = new Leader(node.broker, partition, LinkView.id(partition.localLogOrException()), LOCAL_EPOCH);
         EpochCheckpoints.dropEmptyEpoch(leader.log(), 0);
         leader.append(batch(0, 0, "kept"), 0);
         leader.append(batch(1, 0, "commit"), 0);
+    }
 
+    private void beginToMove() {
         String target = node.directories.get(1).getPath();
         node.replicas.logManager().maybeUpdatePreferredLogDir(PARTITION, target);
         partition.maybeCreateFutureReplica(target, (dir, name) -> Optional.empty(), partition.topicId());
@@ -53,7 +60,51 @@ class MovesTest extends WithBroker {
     }
 
     @Test
+    void aMoveThatBeginsWhileACutWaitsForThePartitionIsHeldToo() throws Exception {
+        var lock = (ReentrantReadWriteLock) Internals.lock(partition);
+        CompletableFuture<Boolean> moverHeld = new CompletableFuture<>();
+        lock.writeLock().lock();
+        try {
+            var unused = inThread(() -> leader.exclusive(
+                    () -> true,
+                    () -> moverHeld.complete(mover.partitionMapLock().isHeldByCurrentThread())));
+            until(lock::hasQueuedThreads);
+            beginToMove();
+        } finally {
+            lock.writeLock().unlock();
+        }
+
+        assertThat(moverHeld.get(60, SECONDS)).isTrue();
+    }
+
+    @Test
+    void aReplicaThatDropsItsSuffixAsItIsElectedDropsItFromTheOtherDiskToo() {
+        leader.append(batch(2, 0, "more"), 0);
+        beginToMove();
+        mover.doWork();
+        node.host(TestBroker.ledBy(TestBroker.ID + 1, LOCAL_EPOCH + 1));
+        var kept = new Absences.Past(leader.id(), new Lineage(0, 1, List.of(new Lineage.Era(0, 0))));
+        node.see(
+                TestBroker.mirrored("link"),
+                Map.of(
+                        StateCodec.NOTES + TestBroker.ID + ".note",
+                        Json.write(new Absences.Note(1, List.of(kept), false))));
+        Mirror mirror = new Mirror(node.broker);
+        node.broker.provide(Mirror.class, mirror);
+
+        mirror.elections.begin(partition);
+        mirror.elections.beforeEpoch(leader.log(), LOCAL_EPOCH + 2);
+
+        assertThat(contents(leader.log())).containsExactly("0=kept");
+        assertThat(contents(partition.futureLocalLogOrException())).containsExactly("0=kept");
+        assertThat(mover.fetchState(PARTITION).isEmpty())
+                .as("the mover can append nothing that it had read")
+                .isTrue();
+    }
+
+    @Test
     void aCutThatMeetsTheMoverNeitherDeadlocksNorIsUndone() throws Exception {
+        beginToMove();
         ReentrantLock moversLock = mover.partitionMapLock();
         CompletableFuture<Void> held = new CompletableFuture<>();
         CompletableFuture<Void> step = inThread(() -> {
@@ -76,6 +127,7 @@ class MovesTest extends WithBroker {
 
     @Test
     void aCutAlsoTakesTheSuffixFromTheOtherDisk() {
+        beginToMove();
         leader.append(batch(2, 0, "more"), 0);
         mover.doWork();
         assertThat(contents(partition.futureLocalLogOrException())).containsExactly("0=kept", "1=commit");
@@ -89,6 +141,7 @@ class MovesTest extends WithBroker {
 
     @Test
     void aLogThatIsCopiedAgainKeepsNothingOfItsOldCopy() {
+        beginToMove();
         leader.exclusive(() -> true, () -> leader.restart(0));
         leader.append(batch(1, 0, "compacted"), 0);
 
