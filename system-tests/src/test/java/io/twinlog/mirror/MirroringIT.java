@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** East writes and west mirrors, over a line that is long enough for fetches to be pipelined. */
 class MirroringIT {
@@ -157,14 +159,18 @@ class MirroringIT {
         sandbox.start("east/102");
     }
 
-    @Test
-    void aValueThatWasCompactedAwayForATransactionComesBackWhenAnElectionTearsOffItsCommit() throws Exception {
+    /** @param missing Kafka's file after a crash in a cleaning, or ours after a cleaning under an earlier release */
+    @ParameterizedTest
+    @CsvSource({"uncommitted, cleaner-offset-checkpoint", "upgraded, upgraded-0/twinlog-cleaning"})
+    void aValueThatWasCompactedAwayForATransactionComesBackWhenAnElectionTearsOffItsCommit(String topic, String missing)
+            throws Exception {
+        east.awaitInSync();
         Map<String, String> settings = new HashMap<>(COMPACTED);
         settings.put("min.insync.replicas", "1");
-        TopicPartition partition = east.create("uncommitted", settings, 102, 103);
+        TopicPartition partition = east.create(topic, settings, 102, 103);
         long writtenMs = System.currentTimeMillis();
         east.write(partition, List.of("k=old"));
-        try (var producer = east.producer(Map.of("transactional.id", "uncommitted"))) {
+        try (var producer = east.producer(Map.of("transactional.id", topic))) {
             producer.initTransactions();
             producer.beginTransaction();
             Site.send(producer, partition, "k=new");
@@ -183,8 +189,7 @@ class MirroringIT {
                 .isGreaterThan(HOLD.toMillis());
 
         sandbox.stop("east/102");
-        // As if it had crashed after replacing the segments, which Kafka does before it writes this.
-        Files.delete(Path.of(east.broker(102).logDirs().get(0), "cleaner-offset-checkpoint"));
+        Files.delete(Path.of(east.broker(102).logDirs().get(0), missing));
         sandbox.start("east/103");
         east.elect(partition, ElectionType.UNCLEAN, 103);
         sandbox.start("east/102");
