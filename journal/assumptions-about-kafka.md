@@ -29,12 +29,22 @@ No drill had shown the first five. Each needs a rare state: a move between disks
 For the deadlock, telling the mover after the lock is released would not do. A cut can replace one commit marker with one abort marker, so both logs end at the same offset,
 and the mover would swap the commit back in.
 
+The first fix left two narrow races, both found by reading. The mover was looked up just before the partition was locked, so one that began in between was not held.
+And a replica that truncated as it was elected left the other disk to the mover's comparison of epochs. `MovesTest` stages both, and fails without the second fix.
+
+| Option | Why not |
+|---|---|
+| Look the mover up again under the partition's lock | The look-up takes the manager's lock and each mover's, which is the reverse of Kafka's order |
+| Note each truncation, and let the mover apply it before it swaps | The check would have to be inside the swap's own lock, and a crash would lose the note |
+| Count the movers' starts, and try again if one started | Another hook |
+| Check under the partition's lock that there is no second log, and otherwise take all three locks in Kafka's order | Chosen. Only a partition that is being moved waits for the manager |
+
+An election runs inside Kafka's lock, so it takes the partition from its mover beforehand. Kafka hands it back after each change of metadata.
+
 ## Mismatches that stay
 
 - Without an authorizer, `AuthHelper.partitionByAuthorized` skips the hooked method. A following listener then answers `ListOffsets`, `OffsetsForLeaderEpoch` and `DeleteGroups`
   for names outside its link. A stock client is refused one step earlier, at `Metadata` or `FindCoordinator`.
-- A mover is looked up just before the partition's lock is taken. One that starts and fetches between the two is not held.
-- A copy that empties itself as it is elected leaves its move to the mover's comparison of epochs. That must run before the copy has been aligned and fetched again.
 
 ## Confirmed
 

@@ -70,3 +70,6 @@ Kafka 4.4's code and the sync were then read for every way to such a refusal:
 
 So the sync is ruled out, and nothing else of Twinlog's runs before a login ends. Kafka gives one message for any failure of the
 exchange, even an error thrown in its look-up, and that run's logs were not kept. What went wrong in it is still not known.
+
+It came once more, in `chaos-small` seed 246907 at 99a9d41, at a load average of 169. A standby broker refused one login, and the credential had not changed.
+Another 739,719 password hashes, computed to catch a miscompilation, were all right. Both refusals were on a starved machine, which is all that we know them to share.

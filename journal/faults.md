@@ -44,6 +44,7 @@ Each round took new seeds of `chaos-small`, chosen beforehand, on the commit tha
 | 9f43b46 | 4 of 4 | | |
 | d0666db, two of them with mostly unclean elections | 3 of 4 | | [A cleaning that left no checkpoint](compaction-and-unclean-elections.md#a-cleaning-that-left-no-checkpoint) cost one replica a value |
 | a2aa1b3, likewise | 4 of 4 | | |
+| 99a9d41 | 2 of 2 | 1 of 2 | [A SCRAM login was refused](authorization.md#an-unexplained-login-failure) |
 
 The last round does not show that no fault is left. Several of those above struck once in 30 to 100 runs, and the next rounds found more.
 Most wrong answers needed an unclean election on the writer, so ten runs of nothing else found more than thirty mixed ones.
