@@ -78,8 +78,9 @@ which it does not store. In the log, a producer's own next epoch and a new insta
 | Make each such record ourselves, as for a new producer ID | A worker for each, and a second copy of Kafka's rules |
 | Mark the record as Kafka serializes it, and give the last epoch back to the entry that is loaded | Chosen. Kafka still judges, as it would have without the move |
 
-The mark is a start time, which the first use or a new instance erases. A failover reads it too. A switchover does not, since an idle entry's own mark takes
-that field, and making such producers abort would break the promise of a pause. There it takes a lost connection in the second of the flip.
+The mark is a start time, which the first use or a new instance erases. A failover reads it too. At a switchover an idle entry's own mark takes
+that field, and making such producers abort would break the promise of a pause. We first left that case open. It needs only a spare bit of that mark, which earlier
+releases ignore.
 
 ## Left as it is
 

@@ -67,7 +67,8 @@ record Entry(
     }
 
     Entry with(TransactionalId changed) {
-        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of(), null, false);
+        boolean stillBumped = bumped && changed.producerEpoch() == id.producerEpoch();
+        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of(), null, stillBumped);
     }
 
     /** The ID with the last epoch that its producer is sure to have heard of. */
@@ -102,7 +103,7 @@ record Entry(
                 Set.of(),
                 renewal != null
                         ? renewal.encode()
-                        : Objects.requireNonNull(id.mark()).encode(),
+                        : Objects.requireNonNull(id.mark()).encode() | (bumped ? Marking.UNHEARD_EPOCH : 0),
                 updatedMs,
                 version);
     }

@@ -1,6 +1,7 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.producers.Marking;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
@@ -43,7 +44,8 @@ public final class EpochBumps {
 
     /** Only an entry that was read from a log can be. */
     static boolean isMarked(TransactionMetadata kafkas) {
-        return kafkas.txnStartTimestamp() == MARK;
+        long start = kafkas.txnStartTimestamp();
+        return start == MARK || (Marking.decode(start) != null && (start & Marking.UNHEARD_EPOCH) != 0);
     }
 
     /** Gives an entry back what the last coordinator knew, so that Kafka judges a repeat as that one would have. */

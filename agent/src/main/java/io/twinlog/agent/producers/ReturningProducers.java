@@ -95,10 +95,10 @@ final class ReturningProducers {
         }
         Option<CoordinatorEpochAndTxnMetadata> found = state.toOption().get();
         Entry entry = found.isEmpty() ? null : Entry.of(found.get().transactionMetadata());
+        if (entry != null && entry.bumped()) {
+            EpochBumps.recall(found.get().transactionMetadata());
+        }
         if (entry != null && entry.id().mark() == null) {
-            if (entry.bumped()) {
-                EpochBumps.recall(found.get().transactionMetadata());
-            }
             return entry.id().producerId() != asked.producerId() && receiveAfterRenewal(request, asked, entry);
         }
         boolean newInstance = asked.producerId() < 0;

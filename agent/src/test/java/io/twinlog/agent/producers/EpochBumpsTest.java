@@ -75,6 +75,31 @@ class EpochBumpsTest {
         assertThat(failedOver(newInstance(idle())).standing(PRODUCER, OLD)).isEqualTo(Standing.FENCED);
     }
 
+    @Test
+    void switchoversRepeatTheEpochOnlyIfNoNewInstanceReplacedIt() {
+        TransactionMetadata there = switchedOver(moved(bump(idle(), OLD)));
+        TransactionMetadata back = switchedOver(there);
+
+        assertThat(there.txnStartTimestamp()).as("the stored mark").isEqualTo(0xA708_0000_0000_0000L);
+        assertThatThrownBy(() -> bump(back, (short) (OLD - 1))).isInstanceOf(ProducerFencedException.class);
+        assertThat(bump(back, OLD).producerEpoch()).isEqualTo(NEW);
+        assertThatThrownBy(() -> bump(switchedOver(moved(newInstance(idle()))), OLD))
+                .isInstanceOf(ProducerFencedException.class);
+        assertThatThrownBy(() -> bump(moved(newInstance(there)), OLD)).isInstanceOf(ProducerFencedException.class);
+    }
+
+    @Test
+    void aFailoverAfterASwitchoverStillAllowsForTheOldEpoch() {
+        TransactionMetadata there = switchedOver(moved(bump(idle(), OLD)));
+
+        assertThat(failedOver(there.prepareNoTransit()).standing(PRODUCER, OLD)).isEqualTo(Standing.MUST_ABORT);
+    }
+
+    private static TransactionMetadata switchedOver(TransactionMetadata old) {
+        Entry entry = Entry.of(old);
+        return moved(entry.with(entry.id().carried(true, true)).toKafkas().prepareNoTransit());
+    }
+
     private static TransactionMetadata idle() {
         return new TransactionMetadata(
                 NAME,

@@ -16,6 +16,9 @@ public record Marking(int retiredBy, @Nullable Interruption interruption) {
     /** The entry came from the other cluster, at a promotion. */
     public static final int CARRIED = 0;
 
+    /** May be added to a stored mark without an interruption: the producer may not have heard of its epoch. */
+    public static final long UNHEARD_EPOCH = 1L << 51;
+
     private static final long SIGNATURE = 0xA7L << 56;
     private static final long SIGNATURE_MASK = 0xFFL << 56;
     private static final long INTERRUPTED = 1L << 48;

@@ -58,6 +58,7 @@ class UnluckyProducersIT {
     private static final String UNTOUCHED = "untouched";
     private static final String OFFLINE = "coordinator-offline";
     private static final String BUMPED = "bumped";
+    private static final String BUMPED_EARLY = "bumped-early";
     private static final String LAST_BROKER = EAST + "/103";
     private static final List<Errors> FENCED = List.of(Errors.PRODUCER_FENCED, Errors.INVALID_PRODUCER_ID_MAPPING);
     private static final int OLD_END = 4;
@@ -113,6 +114,7 @@ class UnluckyProducersIT {
         assertThat(problems(EAST)).contains("transaction-verification");
         verifyPartitions(true);
         transactors.start("idle", 1);
+        takeAnEpochUnheard(east, BUMPED_EARLY);
         east.produceUntilAnswered(SEQUENCES, CROWD, 0);
         east.produceUntilAnswered(SEQUENCES, LATE, 0);
         IntStream.range(1, 1500).forEach(sequence -> east.produce(SEQUENCES, CROWD, sequence, 1));
@@ -142,6 +144,19 @@ class UnluckyProducersIT {
                             .errorCode())
                     .isZero();
         }
+    }
+
+    @Test
+    @Order(2)
+    void aProducerThatNeverHeardOfItsNextEpochOutlastsASwitchover() {
+        TransactionDescription old = identities.get(BUMPED_EARLY);
+
+        assertThat(west.renew(BUMPED_EARLY, old.producerId(), old.producerEpoch() - 1, 1)
+                        .error())
+                .as("the instance before it")
+                .isEqualTo(Errors.PRODUCER_FENCED);
+        assertThat(west.renew(BUMPED_EARLY, old.producerId(), old.producerEpoch(), 1))
+                .isEqualTo(new Wire.Given(Errors.NONE, old.producerId(), old.producerEpoch() + 1));
     }
 
     @Test
@@ -211,13 +226,7 @@ class UnluckyProducersIT {
             commit(transactors.start(id, 1), TRANSFERS, id);
             identities.put(id, west.describe(id));
         }
-        transactors.start(BUMPED, 1);
-        transactors.start(BUMPED, 1);
-        TransactionDescription unheard = west.describe(BUMPED);
-        identities.put(BUMPED, unheard);
-        assertThat(west.renew(BUMPED, unheard.producerId(), unheard.producerEpoch(), 1)
-                        .epoch())
-                .isEqualTo(unheard.producerEpoch() + 1);
+        takeAnEpochUnheard(west, BUMPED);
         // A commit in the same partition of the transaction log shows when that epoch has crossed.
         String neighbour = IntStream.iterate(0, n -> n + 1)
                 .mapToObj(n -> "neighbour-" + n)
@@ -346,6 +355,15 @@ class UnluckyProducersIT {
                                 .error()
                         == Errors.PRODUCER_FENCED);
         commit(next, TRANSFERS, "bumped next");
+    }
+
+    private void takeAnEpochUnheard(Wire writer, String id) throws Exception {
+        transactors.start(id, 1);
+        transactors.start(id, 1);
+        TransactionDescription held = writer.describe(id);
+        identities.put(id, held);
+        assertThat(writer.renew(id, held.producerId(), held.producerEpoch(), 1).epoch())
+                .isEqualTo(held.producerEpoch() + 1);
     }
 
     private void moveCoordinator(String id) {
