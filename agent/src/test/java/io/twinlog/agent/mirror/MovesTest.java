@@ -65,7 +65,7 @@ class MovesTest extends WithBroker {
         CompletableFuture<Boolean> moverHeld = new CompletableFuture<>();
         lock.writeLock().lock();
         try {
-            var unused = inThread(() -> leader.exclusive(
+            inThread(() -> leader.exclusive(
                     () -> true,
                     () -> moverHeld.complete(mover.partitionMapLock().isHeldByCurrentThread())));
             until(lock::hasQueuedThreads);
