@@ -10,9 +10,6 @@ public interface History {
     /** Completes once the event is replicated. A later event with the same ID replaces it. */
     CompletableFuture<Done> record(Event event);
 
-    /** Blocks. Oldest first. */
-    List<Event> events(String link);
-
-    /** Blocks. Only the events whose ID starts in this way, without the cost of decoding the reports of flips. */
+    /** Blocks. The events whose ID starts in this way, oldest first. The others are not decoded. */
     List<Event> events(String link, String idPrefix);
 }

@@ -23,8 +23,8 @@ final class HistoryArchive implements Driver.Archive {
     }
 
     @Override
-    public CompletableFuture<List<Event>> events(String link) {
-        return onWorker(history -> history.events(link));
+    public CompletableFuture<List<Event>> events(String link, String kind) {
+        return onWorker(history -> history.events(link, kind));
     }
 
     private <T> CompletableFuture<T> onWorker(Function<History, T> work) {

@@ -41,8 +41,8 @@ public final class RecordKeeper implements Component, History {
                 .serve(
                         Operator.ReadHistory.class,
                         Access.READ,
-                        (call, caller) -> new Operator.Events(
-                                call.link() == null ? journal.values(EVENTS, Event.class) : events(call.link())));
+                        (call, caller) -> new Operator.Events(journal.values(
+                                call.link() == null ? EVENTS : EVENTS + call.link() + "/", Event.class)));
         broker.health().register((link, report) -> {
             String error = creation.health().lastError();
             if (error != null) {
@@ -82,11 +82,6 @@ public final class RecordKeeper implements Component, History {
                     return Done.DONE;
                 },
                 broker.threads().workers());
-    }
-
-    @Override
-    public List<Event> events(String link) {
-        return journal.values(EVENTS + link + "/", Event.class);
     }
 
     @Override

@@ -36,7 +36,7 @@ public final class Driver {
     public interface Archive {
         CompletableFuture<Done> record(Event event);
 
-        CompletableFuture<List<Event>> events(String link);
+        CompletableFuture<List<Event>> events(String link, String kind);
     }
 
     /** Who may make a call, and where it is served. */

@@ -111,19 +111,19 @@ final class Rejoin {
         if (order == null || order.kind() != FlipReport.Kind.REJOIN) {
             return job.commit(Transitions.follow(link));
         }
-        return job.retry(() -> job.site.onLoop(archive.events(link.name()))).thenCompose(events -> {
-            events.stream()
-                    .filter(event -> event.generation() == link.generation()
-                            && event.kind().equals("truncation"))
-                    .forEach(event -> found.suffixes.addAll(event.ranges()));
-            job.timeline.lap("report");
-            FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.whole());
-            return ReportSlices.store(job, report)
-                    .thenCompose(slices -> job.commit(
-                            Transitions.follow(link),
-                            () -> new Logbook(job.site, link)
-                                    .report(report, slices)
-                                    .attachments()));
-        });
+        return job.retry(() -> job.site.onLoop(archive.events(link.name(), "truncation")))
+                .thenCompose(events -> {
+                    events.stream()
+                            .filter(event -> event.generation() == link.generation())
+                            .forEach(event -> found.suffixes.addAll(event.ranges()));
+                    job.timeline.lap("report");
+                    FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.whole());
+                    return ReportSlices.store(job, report)
+                            .thenCompose(slices -> job.commit(
+                                    Transitions.follow(link),
+                                    () -> new Logbook(job.site, link)
+                                            .report(report, slices)
+                                            .attachments()));
+                });
     }
 }

@@ -162,8 +162,10 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     }
 
     @Override
-    public CompletableFuture<List<Event>> events(String link) {
-        return completedFuture(List.copyOf(cluster.history.values()));
+    public CompletableFuture<List<Event>> events(String link, String kind) {
+        return completedFuture(cluster.history.values().stream()
+                .filter(event -> event.kind().equals(kind))
+                .toList());
     }
 
     @Override
