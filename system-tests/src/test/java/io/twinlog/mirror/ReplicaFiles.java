@@ -37,6 +37,10 @@ record ReplicaFiles(Path folder) {
         }
     }
 
+    Path firstSegment() throws IOException {
+        return segments().get(0);
+    }
+
     /** All segments, joined. Empty while the replica is missing or its files are changing. */
     byte[] bytes() {
         ByteArrayOutputStream all = new ByteArrayOutputStream();
@@ -54,9 +58,13 @@ record ReplicaFiles(Path folder) {
 
     /** Each record as key=value, or key=null. */
     List<String> records() {
+        return recordsIn(bytes());
+    }
+
+    static List<String> recordsIn(byte[] bytes) {
         List<String> records = new ArrayList<>();
         for (RecordBatch batch :
-                MemoryRecords.readableRecords(ByteBuffer.wrap(bytes())).batches()) {
+                MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).batches()) {
             if (!batch.isControlBatch()) {
                 batch.forEach(record -> records.add(text(record.key()) + "=" + text(record.value())));
             }
@@ -97,14 +105,14 @@ record ReplicaFiles(Path folder) {
 
     /** Does to the first segment what a power loss does to unsynced writes. */
     void loseBytesFrom(long position) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(segments().get(0).toFile(), "rw")) {
+        try (RandomAccessFile file = new RandomAccessFile(firstSegment().toFile(), "rw")) {
             file.setLength(position);
         }
     }
 
     /** Flips the bits of one byte in the first segment. */
     void flipByte(long position) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(segments().get(0).toFile(), "rw")) {
+        try (RandomAccessFile file = new RandomAccessFile(firstSegment().toFile(), "rw")) {
             file.seek(position);
             int old = file.read();
             file.seek(position);

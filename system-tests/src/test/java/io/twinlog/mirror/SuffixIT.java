@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,9 +38,12 @@ class SuffixIT {
     private static TopicPartition expired;
     private static TopicPartition offline;
     private static int offlineBroker;
+    private static Path scratch;
+    private static Path ledgerBeforeRejoin;
 
     @BeforeAll
     static void leaveSuffixesOnEast(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        scratch = folder;
         sandbox = Sandbox.up(folder, new SandboxOptions().setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
@@ -140,7 +144,7 @@ class SuffixIT {
 
     @Test
     @Order(5)
-    void aRejoinQuarantinesEachSuffixEvenIfRetentionHasHiddenIt() {
+    void aRejoinQuarantinesEachSuffixEvenIfRetentionHasHiddenIt() throws IOException {
         west.write(ledger, numbered("new", 8));
         west.admin(admin -> admin.deleteRecords(
                         Map.of(expired, org.apache.kafka.clients.admin.RecordsToDelete.beforeOffset(15)))
@@ -149,6 +153,9 @@ class SuffixIT {
         sandbox.start(Sandbox.EAST);
         east.awaitInSync();
         sandbox.stop("east/103");
+        // A second name keeps the file's identity from passing to a new one.
+        ledgerBeforeRejoin = Files.createLink(
+                scratch.resolve("ledger.log"), east.replica(ledger, 102).firstSegment());
         JsonNode foretold = east.twinlog("rejoin", "--dry-run");
 
         JsonNode report = east.twinlog("rejoin");
@@ -164,6 +171,20 @@ class SuffixIT {
 
     @Test
     @Order(6)
+    void theRejoinCopiedOnlyTheDifference() throws IOException {
+        ReplicaFiles replica = east.replica(ledger, 102);
+
+        assertThat(Files.isSameFile(replica.firstSegment(), ledgerBeforeRejoin))
+                .as("the shared records are in the file that held them before")
+                .isTrue();
+        // A truncation ends its segment, so whatever was copied lies in later ones.
+        assertThat(ReplicaFiles.recordsIn(Files.readAllBytes(ledgerBeforeRejoin)))
+                .isEqualTo(numbered("kept", 5));
+        assertThat(replica.records()).isEqualTo(west.read(ledger));
+    }
+
+    @Test
+    @Order(7)
     void aReplicaThatMissedItAllBringsNoSuffixBackWhenElectedUncleanly() {
         east.twinlog("switchover");
         assertThat(east.replica(ledger, 103).records()).contains("suffix0=0");
@@ -181,7 +202,7 @@ class SuffixIT {
     }
 
     @Test
-    @Order(7)
+    @Order(8)
     void aRejoinNamesThePartitionThatItWaitsForAndEndsOnceThatHasALeader() {
         east.awaitInSync();
         sandbox.awaitPromotable(Sandbox.WEST);

@@ -18,8 +18,13 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import kafka.cluster.Partition;
+import kafka.coordinator.transaction.TransactionCoordinator;
+import kafka.coordinator.transaction.TransactionStateManager;
+import kafka.network.RequestChannel;
 import kafka.server.BrokerServer;
+import kafka.server.KafkaApis;
 import kafka.server.KafkaConfig;
 import kafka.server.ReplicaManager;
 import kafka.server.builders.LogManagerBuilder;
@@ -30,6 +35,8 @@ import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
@@ -152,6 +159,24 @@ public final class TestBroker {
         return partition;
     }
 
+    /** Makes this the broker that the hooks find. Its answers go to the channel, and it coordinates the transactions. */
+    public void run(RequestChannel channel, Map<String, TransactionMetadata> transactions) {
+        TransactionStateManager states = blank(TransactionStateManager.class);
+        set(states, "stateLock", new ReentrantReadWriteLock());
+        set(states, "loadingPartitions", new scala.collection.mutable.HashSet<>());
+        set(states, "transactionTopicPartitionCount", 1);
+        var cache = new scala.collection.mutable.HashMap<Integer, TxnMetadataCacheEntry>();
+        cache.put(0, new TxnMetadataCacheEntry(0, new ConcurrentHashMap<>(transactions)));
+        set(states, "transactionMetadataCache", cache);
+        TransactionCoordinator coordinator = blank(TransactionCoordinator.class);
+        set(coordinator, "txnManager", states);
+        KafkaApis apis = blank(KafkaApis.class);
+        set(apis, "requestChannel", channel);
+        set(apis, "txnCoordinator", coordinator);
+        set(broker, "requests", new Requests(apis, broker.calls()));
+        BrokerHooks.broker = broker;
+    }
+
     /** The step of a shutdown that comes before Kafka closes anything. */
     public void beginShutdown() {
         BrokerLifecycleManager lifecycle = blank(BrokerLifecycleManager.class);
@@ -160,6 +185,7 @@ public final class TestBroker {
     }
 
     public void stop() throws InterruptedException, IOException {
+        BrokerHooks.broker = null;
         // The tests run their fetchers by hand, and Kafka would wait for those threads to end.
         replicas.replicaFetcherManager().fetcherThreadMap().clear();
         replicas.replicaAlterLogDirsManager().fetcherThreadMap().clear();

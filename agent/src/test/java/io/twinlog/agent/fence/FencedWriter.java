@@ -1,0 +1,90 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.BrokerHooks;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import kafka.cluster.Partition;
+import kafka.network.RequestChannel;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** A link's writer with the real fence, and with a lease that the test decides. */
+final class FencedWriter {
+    static final String FOLLOWING = "FOLLOWING";
+    static final String DIRECT = "DIRECT";
+
+    final TestBroker node;
+
+    /** What clients were sent. */
+    final List<AbstractResponse> answers = new ArrayList<>();
+
+    final RequestChannel channel = new RequestChannel(1, Time.SYSTEM, null) {
+        @Override
+        public void sendResponse(Request request, AbstractResponse response) {
+            answers.add(BrokerHooks.response(this, request, response));
+        }
+    };
+
+    FencedWriter(Path folder, NameFilter topics, Map<String, TransactionMetadata> transactions) throws IOException {
+        node = new TestBroker(folder, Map.of());
+        node.run(channel, transactions);
+        NameFilter all = NameFilter.ALL;
+        LinkSpec spec = new LinkSpec(
+                "link", UUID.randomUUID(), "peer", List.of(), "", topics, all, all, List.of(FOLLOWING), 0, false);
+        node.see(new Link(spec, new LinkState(1, Phase.WRITING, 0)), Map.of());
+        node.broker.provide(Fence.class, new Fence(node.broker));
+        node.broker.provide(Openings.class, new Openings() {
+            @Override
+            public boolean isOpen(Link link, Partition partition) {
+                return true;
+            }
+
+            @Override
+            public boolean awaitsCut(UnifiedLog log) {
+                return false;
+            }
+        });
+        lease(link -> true);
+    }
+
+    void lease(Leases leases) {
+        node.broker.provide(Leases.class, leases);
+    }
+
+    static Request request(String listener, AbstractRequest body) {
+        RequestContext context = new RequestContext(
+                new RequestHeader(body.apiKey(), body.version(), "client", 0),
+                "connection",
+                InetAddress.getLoopbackAddress(),
+                KafkaPrincipal.ANONYMOUS,
+                new ListenerName(listener),
+                SecurityProtocol.PLAINTEXT,
+                ClientInformation.EMPTY,
+                false);
+        return new Request(0, context, 0, MemoryPool.NONE, body.serialize().buffer(), null);
+    }
+}
