@@ -82,6 +82,22 @@ only until the ID is in use again, when Kafka's entry has no field left.
 Spanning transactions were refused only when they added a partition. One that was open while a link was made or altered could
 still commit. Now the commit is checked too. Its application would have been refused from its next transaction on anyway.
 
+## A commit that names no topic
+
+The second check of the lease, before a commit is acknowledged, had no test. Writing one showed a gap. On a direct listener the fence placed a transaction by its
+topics, and with none it let a link of only some topics pass, so as not to stop other applications. But a transaction may hold only offsets, and Kafka forgets its
+topics once the markers are written. So a commit that the second check refused could be confirmed when it was repeated. No drill saw it, since their link covers all topics.
+`TwoLinksIT` does, on an isolated writer.
+
+| Option | Why not |
+|---|---|
+| Refuse every such commit while a link is closed | A standby's link is closed for good, so its own applications could never commit only offsets, or repeat a commit |
+| Keep the owner with Kafka's entry | A rejoin replaces each entry and reloads the coordinators, just when another application repeats a commit that the fence delayed |
+| Store the owner in the transaction log | No field is free in an entry that is in use |
+| Remember each ID's last owner on the broker | Chosen. The check for spanning transactions already works it out |
+
+A broker that does not know the owner refuses, unless it is a standby and the ID has been used since the flip. That can cost another application a timeout.
+
 ## Where a transactional producer's time went
 
 Drills showed up to 18 s until the last new commit. Much of that was the figure: it waits for a transaction that begins after the

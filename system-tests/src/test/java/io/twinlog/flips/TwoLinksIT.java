@@ -14,11 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TwoLinksIT {
     private static final String ORDERS = "orders";
     private static final String LEDGER = "ledger";
+    private static final long LONGER_THAN_A_LEASE_MS = 5_000;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
@@ -77,6 +81,45 @@ class TwoLinksIT {
                 });
             }
         }
+    }
+
+    @Test
+    void onlyALinksOwnOffsetsNeedItsLeaseToCommit() throws Exception {
+        try (Sandbox sandbox =
+                Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink())) {
+            new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
+            new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
+            sandbox.createLink(ORDERS, EAST, "--topics", ORDERS);
+            awaitPromotable(sandbox, ORDERS, WEST);
+            try (var linked = withOnlyAnOffset(sandbox, ORDERS);
+                    var bystander = withOnlyAnOffset(sandbox, LEDGER)) {
+                sandbox.isolate(EAST);
+                Thread.sleep(LONGER_THAN_A_LEASE_MS);
+
+                bystander.commitTransaction();
+                assertThatThrownBy(linked::commitTransaction).isInstanceOf(TimeoutException.class);
+
+                sandbox.heal(EAST);
+                soon().ignoreException(TimeoutException.class).untilAsserted(linked::commitTransaction);
+            }
+        }
+    }
+
+    private static KafkaProducer<String, String> withOnlyAnOffset(Sandbox sandbox, String topic) {
+        Map<String, Object> settings = sandbox.clientSettings(sandbox.east().direct());
+        settings.putAll(Map.of("transactional.id", topic, "max.block.ms", "10000", "transaction.timeout.ms", "300000"));
+        var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+        soon().ignoreException(TimeoutException.class).untilAsserted(producer::initTransactions);
+        producer.beginTransaction();
+        var offset = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0));
+        soon().ignoreException(TimeoutException.class)
+                .untilAsserted(() -> producer.sendOffsetsToTransaction(offset, group()));
+        return producer;
+    }
+
+    @SuppressWarnings("removal")
+    private static ConsumerGroupMetadata group() {
+        return new ConsumerGroupMetadata("readers");
     }
 
     private static void switchOver(Sandbox sandbox, String link, String to) {

@@ -145,6 +145,32 @@ class CommandsIT {
 
     @Test
     @Order(6)
+    void aNewTopicShowsAsUnprotectedUntilItHasCaughtUp() throws Exception {
+        awaitUnprotected(0);
+        // A paused link copies topics but no records, so the new one stays behind for as long as the test needs.
+        sandbox.twinlog(WEST, "link", "pause");
+        Map<String, Object> settings = sandbox.clientSettings(sandbox.east().direct());
+        try (Admin admin = Admin.create(settings);
+                var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            admin.createTopics(List.of(new NewTopic("newcomer", 1, (short) 1)))
+                    .all()
+                    .get();
+            producer.send(new ProducerRecord<>("newcomer", "value")).get();
+        }
+
+        assertThat(awaitUnprotected(1).path("problems"))
+                .filteredOn(problem -> problem.path("code").asText().equals("unprotected_topics"))
+                .singleElement()
+                .asString()
+                .contains("newcomer");
+
+        sandbox.twinlog(WEST, "link", "resume");
+        assertThat(awaitUnprotected(0).path("problems").findValuesAsText("code"))
+                .doesNotContain("unprotected_topics");
+    }
+
+    @Test
+    @Order(7)
     void verifyFindsOneChangedByteAndACopyThatStandsStill() throws IOException {
         Node broker = sandbox.west().brokers().get(0);
         try (var log = new RandomAccessFile(
@@ -171,13 +197,21 @@ class CommandsIT {
     }
 
     @Test
-    @Order(7)
+    @Order(8)
     void anUnreachableClusterIsNamedAndItsLagIsUnknown() {
         sandbox.pause(EAST);
 
         assertRefused(sandbox.run(EAST, "status"), sandbox.east().direct(), "did not answer in time");
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> sandbox.twinlog(WEST, "status").get("lag_records").isNull());
+    }
+
+    /** The standby's status, once it counts that many unprotected topics. */
+    private static JsonNode awaitUnprotected(int topics) {
+        return await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> sandbox.twinlog(WEST, "status"),
+                        status -> status.at("/figures/unprotected_topics").asInt(-1) == topics);
     }
 
     private static void write(BooleanSupplier goOn) {

@@ -2,20 +2,25 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Marking;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +56,13 @@ final class TransactionFence {
         return true;
     }
 
+    private Optional<TransactionMetadata> entry(String transactionalId) {
+        return broker.requests().apis().txnCoordinator().transactionManager().getTransactionMetadata(transactionalId);
+    }
+
     /** The topics in an ID's transaction. */
     private List<String> topicsOf(String transactionalId) {
-        return broker.requests()
-                .apis()
-                .txnCoordinator()
-                .transactionManager()
-                .getTransactionMetadata(transactionalId)
+        return entry(transactionalId)
                 .map(kafkas -> kafkas.inLock(() -> kafkas.topicPartitions().stream()
                         .map(TopicPartition::topic)
                         .toList()))
@@ -99,14 +104,14 @@ final class TransactionFence {
             return fence.takesWrites(followed) ? null : followed;
         }
         for (Link link : broker.view().links()) {
-            if (!fence.takesWrites(link) && mayBelong(transaction, link)) {
+            if (!fence.takesWrites(link) && mayBelong(request, transaction, link)) {
                 return link;
             }
         }
         return null;
     }
 
-    private boolean mayBelong(TransactionRequest transaction, Link link) {
+    private boolean mayBelong(Request request, TransactionRequest transaction, Link link) {
         Set<String> topics = new HashSet<>(transaction.topics());
         topics.addAll(topicsOf(transaction.id()));
         topics.removeIf(Internal::isInternal);
@@ -116,6 +121,21 @@ final class TransactionFence {
         // An ID that names no topic yet may be another's, so a partial link delays it only for the moment of a flip.
         return link.spec().topics().equals(NameFilter.ALL)
                 || link.phase() == Phase.FENCED
-                || link.phase() == Phase.PROMOTING;
+                || link.phase() == Phase.PROMOTING
+                || (request.body().data() instanceof EndTxnRequestData end
+                        && end.committed()
+                        && mayCommitFor(transaction.id(), link));
+    }
+
+    /** For a transaction that holds only offsets, or has ended. A standby begins none of the link's. */
+    private boolean mayCommitFor(String transactionalId, Link link) {
+        return broker.service(TransactionOwners.class)
+                .belongs(transactionalId, link)
+                .orElseGet(() -> link.phase().writerSide()
+                        || entry(transactionalId)
+                                .map(kafkas -> Marking.decode(kafkas.txnStartTimestamp()))
+                                .filter(mark -> mark.retiredBy()
+                                        == Marking.tag(link.spec().id()))
+                                .isPresent());
     }
 }

@@ -2,11 +2,13 @@ package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Recent;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -30,9 +32,10 @@ import org.slf4j.LoggerFactory;
  * Decides, at its coordinator, whether a transaction may take in more. One that spans links, or a link and unlinked
  * topics, is refused, since no flip could keep it whole.
  */
-final class Admission {
+final class Admission implements TransactionOwners {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final String UNLINKED = "no link";
+    private static final int MAX_REMEMBERED = 100_000;
 
     /** From a group's coordinator, since Kafka does not tell a transaction's whose offsets it commits. */
     record AdmitOffsets(String transactionalId, Set<String> owners) implements Call<Admitted> {}
@@ -48,6 +51,9 @@ final class Admission {
     private final Map<String, Set<String>> offsetOwners = new ConcurrentHashMap<>();
 
     private final Map<String, Beginning> beginnings = new ConcurrentHashMap<>();
+
+    /** Outlasts the transaction, and the reload of its coordinator at a flip, since a commit may be repeated. */
+    private final Recent<String, String> lastOwners = new Recent<>(MAX_REMEMBERED);
 
     Admission(Broker broker, Coordinator coordinator) {
         this.broker = broker;
@@ -143,8 +149,15 @@ final class Admission {
                     "Refused transaction {}, which would span {}; put its topics and its group in one link.",
                     transactionalId,
                     String.join(" and ", owners));
+        } else {
+            owners.forEach(owner -> lastOwners.put(transactionalId, owner));
         }
         return owners.size() <= 1;
+    }
+
+    @Override
+    public Optional<Boolean> belongs(String transactionalId, Link link) {
+        return Optional.ofNullable(lastOwners.get(transactionalId)).map(owner(link)::equals);
     }
 
     private static List<TopicPartition> openPartitions(TransactionMetadata transaction) {

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import org.apache.kafka.image.MetadataDelta;
 
 /** Keeps transactions whole across a cut: takes recovery points on the writer, and honours them on the standby. */
@@ -29,6 +30,7 @@ public final class RecoveryPoints implements Component {
         Admission admission = new Admission(broker, coordinator);
         new CommitAdmission(broker, admission).install();
         broker.provide(Coverage.class, coverage);
+        broker.provide(TransactionOwners.class, admission);
         PointHooks.install(markers, admission, new ReaderHold(coverage));
     }
 

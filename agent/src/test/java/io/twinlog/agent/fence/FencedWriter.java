@@ -36,8 +36,10 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 final class FencedWriter {
     static final String FOLLOWING = "FOLLOWING";
     static final String DIRECT = "DIRECT";
+    static final UUID LINK = UUID.randomUUID();
 
     final TestBroker node;
+    private final LinkSpec spec;
 
     /** What clients were sent. */
     final List<AbstractResponse> answers = new ArrayList<>();
@@ -53,9 +55,8 @@ final class FencedWriter {
         node = new TestBroker(folder, Map.of());
         node.run(channel, transactions);
         NameFilter all = NameFilter.ALL;
-        LinkSpec spec = new LinkSpec(
-                "link", UUID.randomUUID(), "peer", List.of(), "", topics, all, all, List.of(FOLLOWING), 0, false);
-        node.see(new Link(spec, new LinkState(1, Phase.WRITING, 0)), Map.of());
+        spec = new LinkSpec("link", LINK, "peer", List.of(), "", topics, all, all, List.of(FOLLOWING), 0, false);
+        enter(Phase.WRITING);
         node.broker.provide(Fence.class, new Fence(node.broker));
         node.broker.provide(Openings.class, new Openings() {
             @Override
@@ -69,6 +70,10 @@ final class FencedWriter {
             }
         });
         lease(link -> true);
+    }
+
+    void enter(Phase phase) {
+        node.see(new Link(spec, new LinkState(1, phase, 0)), Map.of());
     }
 
     void lease(Leases leases) {

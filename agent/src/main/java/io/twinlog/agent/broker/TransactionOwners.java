@@ -1,0 +1,10 @@
+package io.twinlog.agent.broker;
+
+import io.twinlog.core.link.Link;
+import java.util.Optional;
+
+/** Whose a transaction is. Kafka knows neither whose offsets it holds, nor what it wrote once it has ended. */
+public interface TransactionOwners {
+    /** Whether an ID's latest transaction is the link's. Empty if this broker has not seen it. */
+    Optional<Boolean> belongs(String transactionalId, Link link);
+}
