@@ -96,7 +96,7 @@ topics once the markers are written. So a commit that the second check refused c
 | Store the owner in the transaction log | No field is free in an entry that is in use |
 | Remember each ID's last owner on the broker | Chosen. The check for spanning transactions already works it out |
 
-A broker that does not know the owner refuses, unless it is a standby and the ID has been used since the flip. That can cost another application a timeout.
+A broker that does not know the owner refuses, unless it is a standby with no flip under way and the ID has been used since the flip. That can cost another application a timeout.
 
 ## Where a transactional producer's time went
 

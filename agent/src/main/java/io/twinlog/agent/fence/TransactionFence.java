@@ -127,11 +127,12 @@ final class TransactionFence {
                         && mayCommitFor(transaction.id(), link));
     }
 
-    /** For a transaction that holds only offsets, or has ended. A standby begins none of the link's. */
+    /** For a transaction that holds only offsets, or has ended. A standby begins none of the link's, and its rejoin marks the earlier ones. */
     private boolean mayCommitFor(String transactionalId, Link link) {
         return broker.service(TransactionOwners.class)
                 .belongs(transactionalId, link)
                 .orElseGet(() -> link.phase().writerSide()
+                        || link.state().order() != null
                         || entry(transactionalId)
                                 .map(kafkas -> Marking.decode(kafkas.txnStartTimestamp()))
                                 .filter(mark -> mark.retiredBy()

@@ -4,11 +4,15 @@ import io.twinlog.agent.broker.BrokerHooks;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.core.link.Agreement;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -73,7 +77,11 @@ final class FencedWriter {
     }
 
     void enter(Phase phase) {
-        node.see(new Link(spec, new LinkState(1, phase, 0)), Map.of());
+        Order flip =
+                phase == Phase.REJOINING ? new Order(LINK, FlipReport.Kind.SWITCHOVER, "", false, 0, Map.of()) : null;
+        node.see(
+                new Link(spec, new LinkState(1, phase, 0, 0, Arming.ARMED, new Agreement(0, 0, ""), flip, null)),
+                Map.of());
     }
 
     void lease(Leases leases) {

@@ -60,6 +60,7 @@ class TransactionFenceTest {
         "WRITING, true, false, COORDINATOR_LOAD_IN_PROGRESS",
         "WRITING, , false, COORDINATOR_LOAD_IN_PROGRESS",
         "WRITING, false, false, NONE",
+        "REJOINING, , false, COORDINATOR_LOAD_IN_PROGRESS",
         "FOLLOWING, true, true, COORDINATOR_LOAD_IN_PROGRESS",
         "FOLLOWING, , true, COORDINATOR_LOAD_IN_PROGRESS",
         "FOLLOWING, false, true, NONE",
