@@ -1,6 +1,7 @@
 package io.twinlog.lab.sandbox;
 
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,20 +13,21 @@ import java.util.Objects;
  * @param heapKb of live objects
  * @param files open descriptors, sockets included, beyond one for each of the segments
  * @param segments Kafka's log segments, their indexes of aborts and the metadata snapshots that are open, which go only with their retention
- * @param metadataKb the newest snapshot of the metadata log, which is its live state
+ * @param metadataBytes what {@linkplain MetadataSnapshot#lastingBytes lasts} of the newest snapshot of the metadata log
+ * @param snapshotKb that whole snapshot, which swings too much to be judged
  */
-public record Usage(long heapKb, long threads, long files, long segments, long metadataKb) {
+public record Usage(long heapKb, long threads, long files, long segments, long metadataBytes, long snapshotKb) {
     static Usage of(Node node, long pid) {
         String jcmd = Path.of(Installation.java()).resolveSibling("jcmd").toString();
         // The histogram collects first, and its last word is the total of bytes.
         String[] words = JavaProcess.tool(jcmd, String.valueOf(pid), "GC.class_histogram")
                 .strip()
                 .split("\\s+");
-        long snapshotBytes = Arrays.stream(list(Path.of(node.logDir(), "__cluster_metadata-0")))
+        byte[] snapshot = Arrays.stream(list(Path.of(node.logDir(), "__cluster_metadata-0")))
                 .filter(file -> file.getName().endsWith(".checkpoint"))
                 .max(Comparator.naturalOrder())
-                .map(File::length)
-                .orElse(0L);
+                .map(file -> Disk.io(() -> Files.readAllBytes(file.toPath())))
+                .orElse(new byte[0]);
         File[] descriptors = list(Path.of("/proc/" + pid, "fd"));
         long segments = Arrays.stream(descriptors)
                 .map(descriptor -> Disk.io(descriptor::getCanonicalPath))
@@ -37,7 +39,8 @@ public record Usage(long heapKb, long threads, long files, long segments, long m
                 list(Path.of("/proc/" + pid, "task")).length,
                 descriptors.length - segments,
                 segments,
-                snapshotBytes / 1_000);
+                MetadataSnapshot.lastingBytes(snapshot),
+                snapshot.length / 1_000);
     }
 
     private static File[] list(Path folder) {

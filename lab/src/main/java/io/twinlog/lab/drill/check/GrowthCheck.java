@@ -10,12 +10,15 @@ import java.util.function.ToLongFunction;
 public final class GrowthCheck {
     private static final int PARTS = 5;
 
-    /** @param slack what may come and go by itself, beyond a tenth */
-    private record Measure(String name, ToLongFunction<Usage> of, long slack) {}
+    /**
+     * @param slack what may come and go by itself, beyond a tenth
+     * @param unit divides what is reported; rounding before the comparison would hide a small leak
+     */
+    private record Measure(String name, ToLongFunction<Usage> of, long slack, long unit) {}
 
     private static final List<Measure> MEASURES = List.of(
-            new Measure("heap_kb", Usage::heapKb, 4_000), new Measure("threads", Usage::threads, 4),
-            new Measure("files", Usage::files, 20), new Measure("metadata_kb", Usage::metadataKb, 4));
+            new Measure("heap_kb", Usage::heapKb, 4_000, 1), new Measure("threads", Usage::threads, 4, 1),
+            new Measure("files", Usage::files, 20, 1), new Measure("metadata_kb", Usage::metadataBytes, 2_000, 1_000));
 
     private GrowthCheck() {}
 
@@ -37,10 +40,12 @@ public final class GrowthCheck {
                 long early = median(samples.subList(part, 2 * part), node, measure);
                 long late = median(samples.subList(samples.size() - part, samples.size()), node, measure);
                 long middle = median(samples.subList(2 * part, samples.size() - part), node, measure);
-                most = Math.max(most, late - early);
+                most = Math.max(most, (late - early) / measure.unit());
                 if (2 * Math.min(middle - early, late - middle) > early / 10 + measure.slack()) {
                     findings.add(
-                            Rule.NO_GROWTH, "%s of %s went from %d to %d".formatted(measure.name(), node, early, late));
+                            Rule.NO_GROWTH,
+                            "%s of %s went from %d to %d"
+                                    .formatted(measure.name(), node, early / measure.unit(), late / measure.unit()));
                 }
             }
             figures.put("growth_" + measure.name(), most);

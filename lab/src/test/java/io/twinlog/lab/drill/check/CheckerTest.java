@@ -28,7 +28,6 @@ import io.twinlog.lab.drill.record.Event.Stopped;
 import io.twinlog.lab.drill.record.Event.Unanswered;
 import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
-import io.twinlog.lab.sandbox.Usage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,10 +36,6 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -324,28 +319,6 @@ class CheckerTest {
         assertBroken(Rule.UNDONE_COMMIT_REPORTED, "from offset 2");
         story.undone.put(DEBITS, Set.of(2L));
         story.assertPasses();
-    }
-
-    @Test
-    void catchesAThreadThatEachFlipLeavesBehind() {
-        IntFunction<List<Violation>> leaking = each -> GrowthCheck.judge(IntStream.range(0, 50)
-                        .mapToObj(flip -> Map.of("east/101", new Usage(90_000, 100 + each * flip, 400, 0, 30)))
-                        .toList())
-                .violations();
-        assertThat(leaking.apply(0)).isEmpty();
-        assertThat(leaking.apply(1))
-                .flatExtracting(Violation::examples)
-                .containsExactly("threads of east/101 went from 115 to 145");
-    }
-
-    @Test
-    void tellsOneMoreBufferFromALeak() {
-        Function<IntUnaryOperator, List<Violation>> heap = kb -> GrowthCheck.judge(IntStream.range(0, 50)
-                        .mapToObj(flip -> Map.of("east/191", new Usage(38_000 + kb.applyAsInt(flip), 60, 80, 0, 30)))
-                        .toList())
-                .violations();
-        assertThat(heap.apply(flip -> flip < 33 ? 0 : 8_389)).isEmpty();
-        assertThat(heap.apply(flip -> 300 * flip)).hasSize(1);
     }
 
     @Test

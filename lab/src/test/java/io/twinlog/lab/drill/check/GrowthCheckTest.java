@@ -1,0 +1,170 @@
+package io.twinlog.lab.drill.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.lab.sandbox.MetadataSnapshot;
+import io.twinlog.lab.sandbox.Usage;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GrowthCheckTest {
+    private static final int FLIPS = 50;
+
+    /** Each leaves 200 to 300 bytes a flip. */
+    enum Leak {
+        NOTES((state, flip) -> times(flip, i -> state.put("absent.101." + i, "x".repeat(190)))),
+        LONGER_VALUE((state, flip) -> state.put("cuts", "x".repeat(220 * flip))),
+        OLD_PIECES((state, flip) -> times(flip, i -> state.piece(-1 - i, 2))),
+        LANES((state, flip) -> state.stuckLanes = 3 * flip);
+
+        final ObjIntConsumer<SnapshotSketch> plant;
+
+        Leak(ObjIntConsumer<SnapshotSketch> plant) {
+            this.plant = plant;
+        }
+    }
+
+    @Test
+    void catchesAThreadThatEachFlipLeavesBehind() {
+        IntFunction<List<Violation>> leaking = each -> GrowthCheck.judge(IntStream.range(0, 50)
+                        .mapToObj(flip -> Map.of("east/101", new Usage(90_000, 100 + each * flip, 400, 0, 30_000, 30)))
+                        .toList())
+                .violations();
+        assertThat(leaking.apply(0)).isEmpty();
+        assertThat(leaking.apply(1))
+                .flatExtracting(Violation::examples)
+                .containsExactly("threads of east/101 went from 115 to 145");
+    }
+
+    @Test
+    void tellsOneMoreBufferFromALeak() {
+        Function<IntUnaryOperator, List<Violation>> heap = kb -> GrowthCheck.judge(IntStream.range(0, 50)
+                        .mapToObj(flip ->
+                                Map.of("east/191", new Usage(38_000 + kb.applyAsInt(flip), 60, 80, 0, 30_000, 30)))
+                        .toList())
+                .violations();
+        assertThat(heap.apply(flip -> flip < 33 ? 0 : 8_389)).isEmpty();
+        assertThat(heap.apply(flip -> 300 * flip)).hasSize(1);
+    }
+
+    @Test
+    void passesTheSwingsOfMetadataWhichTheSizeOfTheWholeSnapshotTakesForALeak() {
+        int falseAlarms = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            List<Usage> run = run(seed, (state, flip) -> {});
+            assertThat(judge(run)).as("seed %d", seed).isEmpty();
+            falseAlarms += wholeSnapshotGrew(run) ? 1 : 0;
+        }
+        assertThat(falseAlarms).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void catchesASmallLeakOfMetadataUnderThoseSwings(Leak leak) {
+        for (int seed = 0; seed < 20; seed++) {
+            assertThat(judge(run(seed, leak.plant)))
+                    .as("seed %d", seed)
+                    .flatExtracting(Violation::examples)
+                    .singleElement()
+                    .asString()
+                    .startsWith("metadata_kb of east/101 went from");
+        }
+    }
+
+    @Test
+    void catchesEveryLeakThatTheWholeSnapshotShowsWhenNothingSwings() {
+        for (int each = 0; each <= 2_000; each += 10) {
+            int bytes = each;
+            List<Usage> run = IntStream.range(0, FLIPS)
+                    .mapToObj(flip -> {
+                        SnapshotSketch state = new SnapshotSketch(new Random(0));
+                        times(20, i -> state.piece(flip, 12));
+                        state.put("outbox", "x".repeat(bytes * flip));
+                        return usage(state);
+                    })
+                    .toList();
+            assertThat(wholeSnapshotGrew(run) && judge(run).isEmpty())
+                    .as("%d bytes a flip were missed", bytes)
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void countsPiecesBeyondTheLimit() {
+        SnapshotSketch state = new SnapshotSketch(new Random(0));
+        times(64, i -> state.piece(1, 12));
+        long atTheLimit = usage(state).metadataBytes();
+        times(20, i -> state.piece(1, 12));
+        assertThat(usage(state).metadataBytes()).isGreaterThan(atTheLimit + 10_000);
+    }
+
+    @Test
+    void countsOnlyASwitchoversReport() {
+        Function<String, Long> withReport = kind -> {
+            SnapshotSketch state = new SnapshotSketch(new Random(0));
+            state.report(kind, 25_000);
+            return usage(state).metadataBytes();
+        };
+        long without = usage(new SnapshotSketch(new Random(0))).metadataBytes();
+        assertThat(withReport.apply("FAILOVER")).isEqualTo(without);
+        assertThat(withReport.apply("REJOIN")).isEqualTo(without);
+        assertThat(withReport.apply("SWITCHOVER")).isGreaterThanOrEqualTo(without + 25_000);
+    }
+
+    /** One node's samples. Its snapshots find the point anywhere in its cycle, and every fifth flip is a failover. */
+    private static List<Usage> run(int seed, ObjIntConsumer<SnapshotSketch> leak) {
+        Random random = new Random(seed);
+        return IntStream.range(0, FLIPS)
+                .mapToObj(flip -> {
+                    SnapshotSketch state = new SnapshotSketch(random);
+                    leak.accept(state, flip);
+                    times(1 + random.nextInt(64), i -> state.piece(flip, i == 0 ? 132 : 1 + random.nextInt(40)));
+                    int lists = random.nextInt(15_000);
+                    boolean failover = flip % 5 == 4;
+                    boolean stale = flip % 5 == 0 && random.nextBoolean();
+                    state.report(failover || stale ? "FAILOVER" : "SWITCHOVER", failover || stale ? lists : 500);
+                    if (failover && random.nextInt(4) == 0) {
+                        state.put("outbox", "x".repeat(2 * lists));
+                    }
+                    return usage(state);
+                })
+                .toList();
+    }
+
+    private static Usage usage(SnapshotSketch state) {
+        byte[] snapshot = state.bytes();
+        return new Usage(90_000, 100, 400, 0, MetadataSnapshot.lastingBytes(snapshot), snapshot.length / 1_000);
+    }
+
+    private static List<Violation> judge(List<Usage> run) {
+        return GrowthCheck.judge(
+                        run.stream().map(usage -> Map.of("east/101", usage)).toList())
+                .violations();
+    }
+
+    /** The same rule on the size of the file, with a slack of 4 KB. */
+    private static boolean wholeSnapshotGrew(List<Usage> run) {
+        long early = median(run.subList(10, 20));
+        long middle = median(run.subList(20, 40));
+        long late = median(run.subList(40, 50));
+        return 2 * Math.min(middle - early, late - middle) > early / 10 + 4;
+    }
+
+    private static long median(List<Usage> part) {
+        return part.stream().mapToLong(Usage::snapshotKb).sorted().toArray()[part.size() / 2];
+    }
+
+    private static void times(int count, IntConsumer action) {
+        IntStream.range(0, count).forEach(action);
+    }
+}
