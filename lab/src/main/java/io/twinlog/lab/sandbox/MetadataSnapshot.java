@@ -1,125 +1,117 @@
 package io.twinlog.lab.sandbox;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Marks;
+import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.point.StoredPoint.Piece;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.store.StateCodec;
 import java.nio.ByteBuffer;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
 
-/** Weighs a snapshot of the metadata log of a cluster with one link, so that its moment hardly matters. */
-public final class MetadataSnapshot {
+/**
+ * What a snapshot of a linked cluster's metadata log holds. Its size swings with the recovery point, whose pieces are
+ * added and merged all the time, so those are counted and not weighed.
+ *
+ * @param bytes without the point, and without a failover's or a rejoin's report, which lists what one flip dropped
+ * @param strayPieces beyond the limit, or of an earlier generation
+ * @param marks the partitions that any piece marks
+ * @param lanes that any piece lists as behind
+ * @param stuckLanes that many pieces list, or all if there are few
+ * @param wholeBytes the file's size, which is not judged
+ */
+public record MetadataSnapshot(long bytes, long strayPieces, long marks, long lanes, long stuckLanes, long wholeBytes) {
     /** Kafka's frame version, the type and version of a ConfigRecord, and the resource type of a broker. */
     private static final ByteBuffer BROKER_SETTING = ByteBuffer.wrap(new byte[] {1, 4, 0, 4});
 
-    private static final Pattern KEY = Pattern.compile("v1/[^/]+/(point\\.[^#]+|report)#(\\d+)");
     private static final int MAX_PIECES = 64;
-    private static final int NUMBERS_IN_ROW = 4;
 
-    /** About what a piece spends on naming a topic or a producer's lane, and on one mark. */
-    private static final int TOPIC_BYTES = 60;
+    /** Half of what a merge leaves, and about 3 s of a standby's work. */
+    private static final int STUCK_PIECES = 16;
 
-    private static final int MARK_BYTES = 20;
-
-    /** One JSON value of the link, which may be split over several settings. */
-    private static final class Value {
-        final SortedMap<Integer, String> parts = new TreeMap<>();
-        long bytes;
-    }
-
-    private record Piece(ObjectNode json, long bytes) {
-        int generation() {
-            return json.required("generation").asInt();
+    public static MetadataSnapshot of(byte[] file) {
+        Map<String, Integer> sizes = new HashMap<>();
+        Map<String, String> settings = settings(file, sizes);
+        String link = StateCodec.links(settings).stream()
+                .map(Link::name)
+                .findFirst()
+                .orElseThrow(() -> new Refusal("Growth cannot be judged: a node's newest metadata snapshot shows no"
+                        + " link. Check that the node takes snapshots, and that Kafka's ConfigRecord is unchanged."));
+        long uncounted = 0;
+        Map<String, String> removals = new HashMap<>();
+        List<Piece> pieces = new ArrayList<>();
+        for (String name : StateCodec.attachmentNames(settings, link)) {
+            String json = StateCodec.attachment(settings, link, name).orElse("");
+            if (name.startsWith(StoredPoint.KEY_PREFIX)) {
+                Piece piece = Json.read(json, Piece.class);
+                pieces.add(piece);
+                removals.put(name, "");
+                String counted = Json.write(new Piece(piece.generation(), piece.marks(), piece.behind()));
+                uncounted = Math.max(uncounted, json.length() - counted.length());
+            } else if (name.equals("report")
+                    && Json.read(json, FlipReport.class).kind() != FlipReport.Kind.SWITCHOVER) {
+                removals.put(name, "");
+            }
         }
-    }
-
-    private MetadataSnapshot() {}
-
-    /**
-     * The snapshot's size, but for two things that swing by design. A standby adds pieces to its recovery point and merges
-     * them all the time, so each mark counts once. A failover's or a rejoin's report lists what that one flip happened to
-     * drop, so it does not count; a switchover's does.
-     */
-    public static long lastingBytes(byte[] snapshot) {
-        Map<String, Value> values = values(snapshot);
-        Value report = values.remove("report");
-        long passing = report == null || json(report).required("kind").asText().equals("SWITCHOVER") ? 0 : report.bytes;
-        return snapshot.length - passing - repeatedBytes(values.values());
-    }
-
-    /** Pieces of an earlier generation, or beyond the limit, should be gone, so they count in full. */
-    private static long repeatedBytes(Collection<Value> point) {
-        List<Piece> pieces =
-                point.stream().map(value -> new Piece(json(value), value.bytes)).toList();
+        // What no count shows, such as a repeated row, weighs as if a full point had it in each piece.
+        long bytes = file.length + MAX_PIECES * uncounted;
+        for (String key : StateCodec.changes(settings, link, removals).keySet()) {
+            bytes -= sizes.getOrDefault(key, 0);
+        }
         int newest = pieces.stream().mapToInt(Piece::generation).max().orElse(0);
-        Map<String, Set<Integer>> marked = new HashMap<>();
-        long bytes = 0;
-        for (Piece piece : pieces.stream()
-                .filter(piece -> piece.generation() == newest)
-                .limit(MAX_PIECES)
-                .toList()) {
-            for (JsonNode topic : piece.json().findParents("topic")) {
-                Set<Integer> indexes =
-                        marked.computeIfAbsent(topic.path("topic").asText(), id -> new HashSet<>());
-                JsonNode rows = topic.required("rows");
-                for (int i = 0; i < rows.size(); i += NUMBERS_IN_ROW) {
-                    indexes.add(rows.path(i).asInt());
+        long current =
+                pieces.stream().filter(piece -> piece.generation() == newest).count();
+        Map<PartitionId, Long> lanes = listings(pieces, Piece::behind);
+        return new MetadataSnapshot(
+                bytes,
+                pieces.size() - Math.min(current, MAX_PIECES),
+                listings(pieces, Piece::marks).size(),
+                lanes.size(),
+                lanes.values().stream()
+                        .filter(times -> times >= Math.min(current, STUCK_PIECES))
+                        .count(),
+                file.length);
+    }
+
+    private static Map<PartitionId, Long> listings(List<Piece> pieces, Function<Piece, Marks> list) {
+        return pieces.stream()
+                .flatMap(piece -> list.apply(piece).byPartition().keySet().stream())
+                .collect(groupingBy(id -> id, counting()));
+    }
+
+    /** Kafka's own reader would add three of the broker's jars to the command line. */
+    private static Map<String, String> settings(byte[] file, Map<String, Integer> sizes) {
+        Map<String, String> settings = new HashMap<>();
+        int header = BROKER_SETTING.capacity();
+        for (Record record :
+                MemoryRecords.readableRecords(ByteBuffer.wrap(file)).records()) {
+            ByteBuffer message = record.value().slice();
+            if (message.remaining() > header && message.slice(0, header).equals(BROKER_SETTING)) {
+                ByteBufferAccessor fields = new ByteBufferAccessor(message.position(header));
+                if (text(fields).equals(StateCodec.RESOURCE)) {
+                    String key = text(fields);
+                    settings.put(key, text(fields));
+                    sizes.put(key, record.sizeInBytes());
                 }
             }
-            JsonNode rest = piece.json().deepCopy().remove(List.of("generation", "marks", "behind"));
-            bytes += piece.bytes() - (rest.isEmpty() ? 0 : rest.toString().length());
         }
-        return bytes
-                - marked.values().stream()
-                        .mapToLong(indexes -> TOPIC_BYTES + (long) MARK_BYTES * indexes.size())
-                        .sum();
-    }
-
-    private static Map<String, Value> values(byte[] snapshot) {
-        Map<String, Value> values = new TreeMap<>();
-        for (RecordBatch batch :
-                MemoryRecords.readableRecords(ByteBuffer.wrap(snapshot)).batches()) {
-            if (!batch.isControlBatch()) {
-                batch.forEach(record -> collect(record, values));
-            }
-        }
-        return values;
-    }
-
-    private static void collect(Record record, Map<String, Value> values) {
-        ByteBuffer message = record.value().slice();
-        int header = BROKER_SETTING.capacity();
-        if (message.remaining() < header || !message.slice(0, header).equals(BROKER_SETTING)) {
-            return;
-        }
-        ByteBufferAccessor fields = new ByteBufferAccessor(message.position(header));
-        if (text(fields).equals("2147483647")) {
-            Matcher key = KEY.matcher(text(fields));
-            if (key.matches()) {
-                Value value = values.computeIfAbsent(key.group(1), name -> new Value());
-                value.parts.put(Integer.valueOf(key.group(2)), text(fields));
-                value.bytes += record.sizeInBytes();
-            }
-        }
+        return settings;
     }
 
     private static String text(ByteBufferAccessor fields) {
         return fields.readString(fields.readUnsignedVarint() - 1);
-    }
-
-    private static ObjectNode json(Value value) {
-        return Json.read(String.join("", value.parts.values()), ObjectNode.class);
     }
 }

@@ -13,10 +13,9 @@ import java.util.Objects;
  * @param heapKb of live objects
  * @param files open descriptors, sockets included, beyond one for each of the segments
  * @param segments Kafka's log segments, their indexes of aborts and the metadata snapshots that are open, which go only with their retention
- * @param metadataBytes what {@linkplain MetadataSnapshot#lastingBytes lasts} of the newest snapshot of the metadata log
- * @param snapshotKb that whole snapshot, which swings too much to be judged
+ * @param metadata the newest snapshot of the metadata log, which is its live state
  */
-public record Usage(long heapKb, long threads, long files, long segments, long metadataBytes, long snapshotKb) {
+public record Usage(long heapKb, long threads, long files, long segments, MetadataSnapshot metadata) {
     static Usage of(Node node, long pid) {
         String jcmd = Path.of(Installation.java()).resolveSibling("jcmd").toString();
         // The histogram collects first, and its last word is the total of bytes.
@@ -39,8 +38,7 @@ public record Usage(long heapKb, long threads, long files, long segments, long m
                 list(Path.of("/proc/" + pid, "task")).length,
                 descriptors.length - segments,
                 segments,
-                MetadataSnapshot.lastingBytes(snapshot),
-                snapshot.length / 1_000);
+                MetadataSnapshot.of(snapshot));
     }
 
     private static File[] list(Path folder) {

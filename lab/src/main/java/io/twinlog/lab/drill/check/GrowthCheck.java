@@ -11,14 +11,21 @@ public final class GrowthCheck {
     private static final int PARTS = 5;
 
     /**
-     * @param slack what may come and go by itself, beyond a tenth
+     * @param percent with the slack, what may come and go by itself
      * @param unit divides what is reported; rounding before the comparison would hide a small leak
      */
-    private record Measure(String name, ToLongFunction<Usage> of, long slack, long unit) {}
+    private record Measure(String name, ToLongFunction<Usage> of, long percent, long slack, long unit) {}
 
     private static final List<Measure> MEASURES = List.of(
-            new Measure("heap_kb", Usage::heapKb, 4_000, 1), new Measure("threads", Usage::threads, 4, 1),
-            new Measure("files", Usage::files, 20, 1), new Measure("metadata_kb", Usage::metadataBytes, 2_000, 1_000));
+            new Measure("heap_kb", Usage::heapKb, 10, 4_000, 1),
+            new Measure("threads", Usage::threads, 10, 4, 1),
+            new Measure("files", Usage::files, 10, 20, 1),
+            new Measure("metadata_kb", usage -> usage.metadata().bytes(), 10, 2_000, 1_000),
+            new Measure("stray_pieces", usage -> usage.metadata().strayPieces(), 0, 2, 1),
+            new Measure("marks", usage -> usage.metadata().marks(), 0, 2, 1),
+            // Any producer's lanes may be behind for a moment.
+            new Measure("lanes", usage -> usage.metadata().lanes(), 0, 50, 1),
+            new Measure("stuck_lanes", usage -> usage.metadata().stuckLanes(), 0, 2, 1));
 
     private GrowthCheck() {}
 
@@ -41,7 +48,7 @@ public final class GrowthCheck {
                 long late = median(samples.subList(samples.size() - part, samples.size()), node, measure);
                 long middle = median(samples.subList(2 * part, samples.size() - part), node, measure);
                 most = Math.max(most, (late - early) / measure.unit());
-                if (2 * Math.min(middle - early, late - middle) > early / 10 + measure.slack()) {
+                if (2 * Math.min(middle - early, late - middle) > early * measure.percent() / 100 + measure.slack()) {
                     findings.add(
                             Rule.NO_GROWTH,
                             "%s of %s went from %d to %d"

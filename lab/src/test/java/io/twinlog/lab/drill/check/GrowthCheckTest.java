@@ -1,7 +1,9 @@
 package io.twinlog.lab.drill.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.MetadataSnapshot;
 import io.twinlog.lab.sandbox.Usage;
 import java.util.List;
@@ -19,17 +21,27 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class GrowthCheckTest {
     private static final int FLIPS = 50;
+    private static final MetadataSnapshot FLAT = new MetadataSnapshot(30_000, 0, 132, 0, 0, 70_000);
 
-    /** Each leaves 200 to 300 bytes a flip. */
+    /** Each leaves one thing a flip, or about 200 bytes. */
     enum Leak {
-        NOTES((state, flip) -> times(flip, i -> state.put("absent.101." + i, "x".repeat(190)))),
-        LONGER_VALUE((state, flip) -> state.put("cuts", "x".repeat(220 * flip))),
-        OLD_PIECES((state, flip) -> times(flip, i -> state.piece(-1 - i, 2))),
-        LANES((state, flip) -> state.stuckLanes = 3 * flip);
+        NOTE("metadata_kb", (state, flip) -> times(flip, i -> state.put("absent.101." + i, "x".repeat(190)))),
+        LONGER_VALUE("metadata_kb", (state, flip) -> state.put("cuts", "x".repeat(220 * flip))),
+        LONGER_PIECES("metadata_kb", (state, flip) -> state.padding = 4 * flip),
+        OLD_PIECE("stray_pieces", (state, flip) -> times(flip, i -> state.piece(-1 - i, 2))),
+        MARK("marks", (state, flip) -> state.deadMarks = flip),
+        LANE("stuck_lanes", (state, flip) -> state.stuckLanes = flip),
+        LANES_OF_ONE_PIECE("lanes", (state, flip) -> {
+            state.stuckLanes = 3 * flip;
+            state.piece(flip, 1);
+            state.stuckLanes = 0;
+        });
 
+        final String measure;
         final ObjIntConsumer<SnapshotSketch> plant;
 
-        Leak(ObjIntConsumer<SnapshotSketch> plant) {
+        Leak(String measure, ObjIntConsumer<SnapshotSketch> plant) {
+            this.measure = measure;
             this.plant = plant;
         }
     }
@@ -37,7 +49,7 @@ class GrowthCheckTest {
     @Test
     void catchesAThreadThatEachFlipLeavesBehind() {
         IntFunction<List<Violation>> leaking = each -> GrowthCheck.judge(IntStream.range(0, 50)
-                        .mapToObj(flip -> Map.of("east/101", new Usage(90_000, 100 + each * flip, 400, 0, 30_000, 30)))
+                        .mapToObj(flip -> Map.of("east/101", new Usage(90_000, 100 + each * flip, 400, 0, FLAT)))
                         .toList())
                 .violations();
         assertThat(leaking.apply(0)).isEmpty();
@@ -49,8 +61,7 @@ class GrowthCheckTest {
     @Test
     void tellsOneMoreBufferFromALeak() {
         Function<IntUnaryOperator, List<Violation>> heap = kb -> GrowthCheck.judge(IntStream.range(0, 50)
-                        .mapToObj(flip ->
-                                Map.of("east/191", new Usage(38_000 + kb.applyAsInt(flip), 60, 80, 0, 30_000, 30)))
+                        .mapToObj(flip -> Map.of("east/191", new Usage(38_000 + kb.applyAsInt(flip), 60, 80, 0, FLAT)))
                         .toList())
                 .violations();
         assertThat(heap.apply(flip -> flip < 33 ? 0 : 8_389)).isEmpty();
@@ -75,9 +86,7 @@ class GrowthCheckTest {
             assertThat(judge(run(seed, leak.plant)))
                     .as("seed %d", seed)
                     .flatExtracting(Violation::examples)
-                    .singleElement()
-                    .asString()
-                    .startsWith("metadata_kb of east/101 went from");
+                    .anyMatch(example -> example.startsWith(leak.measure + " of east/101 went from"));
         }
     }
 
@@ -103,9 +112,16 @@ class GrowthCheckTest {
     void countsPiecesBeyondTheLimit() {
         SnapshotSketch state = new SnapshotSketch(new Random(0));
         times(64, i -> state.piece(1, 12));
-        long atTheLimit = usage(state).metadataBytes();
+        assertThat(usage(state).metadata().strayPieces()).isZero();
         times(20, i -> state.piece(1, 12));
-        assertThat(usage(state).metadataBytes()).isGreaterThan(atTheLimit + 10_000);
+        assertThat(usage(state).metadata().strayPieces()).isEqualTo(20);
+    }
+
+    @Test
+    void refusesASnapshotThatShowsNoLink() {
+        SnapshotSketch state = new SnapshotSketch(new Random(0));
+        state.put("", "");
+        assertThatThrownBy(() -> usage(state)).isInstanceOf(Refusal.class).hasMessageContaining("shows no link");
     }
 
     @Test
@@ -113,9 +129,9 @@ class GrowthCheckTest {
         Function<String, Long> withReport = kind -> {
             SnapshotSketch state = new SnapshotSketch(new Random(0));
             state.report(kind, 25_000);
-            return usage(state).metadataBytes();
+            return usage(state).metadata().bytes();
         };
-        long without = usage(new SnapshotSketch(new Random(0))).metadataBytes();
+        long without = usage(new SnapshotSketch(new Random(0))).metadata().bytes();
         assertThat(withReport.apply("FAILOVER")).isEqualTo(without);
         assertThat(withReport.apply("REJOIN")).isEqualTo(without);
         assertThat(withReport.apply("SWITCHOVER")).isGreaterThanOrEqualTo(without + 25_000);
@@ -142,8 +158,7 @@ class GrowthCheckTest {
     }
 
     private static Usage usage(SnapshotSketch state) {
-        byte[] snapshot = state.bytes();
-        return new Usage(90_000, 100, 400, 0, MetadataSnapshot.lastingBytes(snapshot), snapshot.length / 1_000);
+        return new Usage(90_000, 100, 400, 0, MetadataSnapshot.of(state.bytes()));
     }
 
     private static List<Violation> judge(List<Usage> run) {
@@ -161,7 +176,10 @@ class GrowthCheckTest {
     }
 
     private static long median(List<Usage> part) {
-        return part.stream().mapToLong(Usage::snapshotKb).sorted().toArray()[part.size() / 2];
+        return part.stream()
+                .mapToLong(usage -> usage.metadata().wholeBytes() / 1_000)
+                .sorted()
+                .toArray()[part.size() / 2];
     }
 
     private static void times(int count, IntConsumer action) {

@@ -1,9 +1,12 @@
 package io.twinlog.lab.drill.check;
 
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Mark;
+import io.twinlog.core.point.Marks;
+import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,26 +15,34 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 
 /** A snapshot of the metadata log of a cluster with 11 topics of 12 partitions, and a link. */
 final class SnapshotSketch {
     private static final int KAFKAS_OWN_BYTES = 20_000;
     private static final int PARTITIONS = 132;
     private static final int WIDTH = 12;
+    private static final int PRODUCERS = 40;
 
-    /** Lanes that every piece lists, besides a few that come and go. */
+    /** Lanes that each further piece lists, besides a few that come and go. */
     int stuckLanes;
 
+    /** Marks of a deleted topic that each further piece holds. */
+    int deadMarks;
+
+    /** Characters of an unknown field in each further piece. */
+    int padding;
+
     private final Random random;
-    private final Map<String, String> values = new HashMap<>();
-
-    private record Topic(UUID topic, List<Integer> rows) {}
-
-    private record Piece(int generation, List<Topic> marks, List<Topic> behind) {}
+    private final Map<String, String> values = new HashMap<>(Map.of("", "{\"spec\":{\"name\":\"main\"},\"state\":{}}"));
 
     SnapshotSketch(Random random) {
         this.random = random;
@@ -42,24 +53,22 @@ final class SnapshotSketch {
     }
 
     void report(String kind, int bytes) {
-        put("report", Json.write(Map.of("kind", kind, "suffixes", "x".repeat(bytes))));
+        put("report", Json.write(Map.of("kind", kind, "pending", List.of("x".repeat(bytes)))));
     }
 
-    void piece(int generation, int marks) {
-        Map<Integer, Topic> topics = new HashMap<>();
-        random.ints(0, PARTITIONS)
-                .distinct()
-                .limit(marks)
-                .forEach(partition -> topics.computeIfAbsent(
-                                partition / WIDTH, id -> new Topic(new UUID(1, id), new ArrayList<>()))
-                        .rows()
-                        .addAll(row(partition % WIDTH)));
-        List<Topic> behind = IntStream.concat(IntStream.range(0, stuckLanes), random.ints(random.nextInt(2), -10, 0))
-                .mapToObj(producer -> new Topic(new UUID(-2, producer), row(0)))
-                .toList();
+    void piece(int generation, int partitions) {
+        Map<PartitionId, Mark> marks = new HashMap<>();
+        IntStream.concat(
+                        random.ints(0, PARTITIONS).distinct().limit(partitions),
+                        IntStream.range(PARTITIONS, PARTITIONS + deadMarks))
+                .forEach(each -> marks.put(new PartitionId(new UUID(1, each / WIDTH), each % WIDTH), mark()));
+        Map<PartitionId, Mark> behind = new HashMap<>();
+        IntStream.concat(IntStream.range(0, stuckLanes), random.ints(random.nextInt(3), -PRODUCERS, 0))
+                .forEach(producer -> behind.put(new PartitionId(new UUID(-2, producer), 0), mark()));
+        String json = Json.write(new StoredPoint.Piece(generation, new Marks(marks), new Marks(behind)));
         put(
-                "point." + new UUID(random.nextLong(), random.nextLong()),
-                Json.write(new Piece(generation, List.copyOf(topics.values()), behind)));
+                StoredPoint.KEY_PREFIX + new UUID(random.nextLong(), random.nextLong()),
+                padding == 0 ? json : "{\"more\":\"" + "x".repeat(padding) + "\"," + json.substring(1));
     }
 
     byte[] bytes() {
@@ -69,19 +78,23 @@ final class SnapshotSketch {
                 .buffer());
     }
 
-    private List<Integer> row(int index) {
-        return List.of(index, random.nextInt(100_000), 1 << 20, 0);
+    private Mark mark() {
+        int offset = random.nextInt(100_000);
+        return new Mark(offset, 1 << 20, offset);
     }
 
+    /** Written by Kafka's own code, so that a change of its format shows here. */
     private static SimpleRecord setting(String key, String value) {
-        ByteBuffer buffer = ByteBuffer.allocate(key.length() + value.length() + 30);
-        ByteBufferAccessor out = new ByteBufferAccessor(buffer);
-        out.writeByteArray(new byte[] {1, 4, 0, 4});
-        for (String field : List.of(StateCodec.RESOURCE, key, value)) {
-            out.writeUnsignedVarint(field.length() + 1);
-            out.writeByteArray(field.getBytes(StandardCharsets.UTF_8));
-        }
-        out.writeUnsignedVarint(0);
-        return new SimpleRecord(Utils.toArray(buffer.flip()));
+        ApiMessageAndVersion record = new ApiMessageAndVersion(
+                new ConfigRecord()
+                        .setResourceType(ConfigResource.Type.BROKER.id())
+                        .setResourceName(StateCodec.RESOURCE)
+                        .setName(key)
+                        .setValue(value),
+                ConfigRecord.HIGHEST_SUPPORTED_VERSION);
+        ObjectSerializationCache cache = new ObjectSerializationCache();
+        ByteBuffer buffer = ByteBuffer.allocate(MetadataRecordSerde.INSTANCE.recordSize(record, cache));
+        MetadataRecordSerde.INSTANCE.write(record, cache, new ByteBufferAccessor(buffer));
+        return new SimpleRecord(buffer.array());
     }
 }
