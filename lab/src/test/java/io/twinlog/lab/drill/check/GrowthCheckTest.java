@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.MetadataSnapshot;
 import io.twinlog.lab.sandbox.Usage;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -115,6 +117,14 @@ class GrowthCheckTest {
         assertThat(usage(state).metadata().strayPieces()).isZero();
         times(20, i -> state.piece(1, 12));
         assertThat(usage(state).metadata().strayPieces()).isEqualTo(20);
+    }
+
+    @Test
+    void readsARealBrokersSnapshotWith36Pieces() throws IOException {
+        try (InputStream file = getClass().getResourceAsStream("fifty-flips.checkpoint")) {
+            assertThat(MetadataSnapshot.of(file.readAllBytes()))
+                    .isEqualTo(new MetadataSnapshot(28_157, 0, 132, 1, 0, 60_938));
+        }
     }
 
     @Test
