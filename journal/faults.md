@@ -84,11 +84,21 @@ most 32 each, but did not show it.
 Seed 1 at 99a9d41 raised a false alarm: the metadata of east/101 went from 74 to 89 KB, in a series that swung between 34 and 104 KB.
 A snapshot holds the recovery point's pieces, which pile up to 64, are merged to about 32 and start afresh with each generation, so
 its size depends on its moment. The first replacement counted each mark once. It was not strict enough: it missed one more lane a
-flip that stays behind for good, which the whole size had shown 32 to 64 times over. The rule now subtracts the point and counts its
-stray pieces, marks and lanes. It does not see pieces that each come to mark more of the same partitions, which is bounded, and it
-needs about two lanes a flip if fewer than 16 pieces list them. One run, seed 2 at 8ba5ab4, passed its 40 switchovers and 10 failovers. From
+flip that stays behind for good, which the whole size had shown 32 to 64 times over. The second subtracted the point and counted its
+stray pieces, marks and lanes. One run, seed 2 at 8ba5ab4, passed its 40 switchovers and 10 failovers. From
 the second flip on, whole snapshots swung between 31 and 105 KB, while every node's medians stayed at 28.4 KB of metadata, 132 marks, 2 to
 6 lanes, and no stray piece or stuck lane. The most that a node grew was 8.8 MB of heap, 8 threads, 33 descriptors and 28 bytes of metadata.
+
+A second reading resampled that run's series some thousands of times, and found two more leaks that only the old rule saw. So the whole size is judged again, by its upper quartile,
+and lanes have less slack.
+
+| Leak in each flip | Old rule fails | Second replacement | Now |
+|---|---|---|---|
+| None | 7 to 11% | 0% | 0.1 to 1.1% |
+| 200 bytes outside the point | 26 to 30% | 100% | 100% |
+| One more mark in each piece | 99 to 100% | 0% | 99.6% |
+| Half a mark | 78 to 80% | 0% | 48 to 57% |
+| One more lane, in 8 pieces | 94 to 98% | 0% | 100% |
 
 ## Retention that overtakes a reader
 

@@ -6,9 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.point.Marks;
-import io.twinlog.core.point.StoredPoint;
-import io.twinlog.core.point.StoredPoint.Piece;
+import io.twinlog.core.link.Rows;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
@@ -31,16 +29,20 @@ import org.apache.kafka.common.record.internal.Record;
  * @param marks the partitions that any piece marks
  * @param lanes that any piece lists as behind
  * @param stuckLanes that many pieces list, or all if there are few
- * @param wholeBytes the file's size, which is not judged
+ * @param wholeBytes the file's size
  */
 public record MetadataSnapshot(long bytes, long strayPieces, long marks, long lanes, long stuckLanes, long wholeBytes) {
     /** Kafka's frame version, the type and version of a ConfigRecord, and the resource type of a broker. */
     private static final ByteBuffer BROKER_SETTING = ByteBuffer.wrap(new byte[] {1, 4, 0, 4});
 
     private static final int MAX_PIECES = 64;
+    private static final int NUMBERS_IN_MARK = 3;
 
     /** Half of what a merge leaves, and about 3 s of a standby's work. */
     private static final int STUCK_PIECES = 16;
+
+    /** A piece of the recovery point as it is stored. The drill uses none of the point's own code. */
+    record Piece(int generation, List<Rows> marks, List<Rows> behind) {}
 
     public static MetadataSnapshot of(byte[] file) {
         Map<String, Integer> sizes = new HashMap<>();
@@ -55,11 +57,11 @@ public record MetadataSnapshot(long bytes, long strayPieces, long marks, long la
         List<Piece> pieces = new ArrayList<>();
         for (String name : StateCodec.attachmentNames(settings, link)) {
             String json = StateCodec.attachment(settings, link, name).orElse("");
-            if (name.startsWith(StoredPoint.KEY_PREFIX)) {
+            if (name.startsWith("point.")) {
                 Piece piece = Json.read(json, Piece.class);
                 pieces.add(piece);
                 removals.put(name, "");
-                String counted = Json.write(new Piece(piece.generation(), piece.marks(), piece.behind()));
+                String counted = Json.write(new Piece(piece.generation(), once(piece.marks()), once(piece.behind())));
                 uncounted = Math.max(uncounted, json.length() - counted.length());
             } else if (name.equals("report")
                     && Json.read(json, FlipReport.class).kind() != FlipReport.Kind.SWITCHOVER) {
@@ -86,9 +88,17 @@ public record MetadataSnapshot(long bytes, long strayPieces, long marks, long la
                 file.length);
     }
 
-    private static Map<PartitionId, Long> listings(List<Piece> pieces, Function<Piece, Marks> list) {
+    private static Map<PartitionId, List<Long>> byPartition(List<Rows> rows) {
+        return Rows.unpack(rows, NUMBERS_IN_MARK, row -> row);
+    }
+
+    private static List<Rows> once(List<Rows> rows) {
+        return Rows.pack(byPartition(rows), row -> row);
+    }
+
+    private static Map<PartitionId, Long> listings(List<Piece> pieces, Function<Piece, List<Rows>> list) {
         return pieces.stream()
-                .flatMap(piece -> list.apply(piece).byPartition().keySet().stream())
+                .flatMap(piece -> byPartition(list.apply(piece)).keySet().stream())
                 .collect(groupingBy(id -> id, counting()));
     }
 

@@ -13,24 +13,31 @@ public final class GrowthCheck {
     /**
      * @param percent with the slack, what may come and go by itself
      * @param unit divides what is reported; rounding before the comparison would hide a small leak
+     * @param quartile that stands for a part of the run
      */
-    private record Measure(String name, ToLongFunction<Usage> of, long percent, long slack, long unit) {}
+    private record Measure(String name, ToLongFunction<Usage> of, long percent, long slack, long unit, int quartile) {
+        Measure(String name, ToLongFunction<Usage> of, long percent, long slack, long unit) {
+            this(name, of, percent, slack, unit, 2);
+        }
+    }
 
     private static final List<Measure> MEASURES = List.of(
             new Measure("heap_kb", Usage::heapKb, 10, 4_000, 1),
             new Measure("threads", Usage::threads, 10, 4, 1),
             new Measure("files", Usage::files, 10, 20, 1),
             new Measure("metadata_kb", usage -> usage.metadata().bytes(), 10, 2_000, 1_000),
+            // It swings with the recovery point, but the top of its swing is steady.
+            new Measure("snapshot_kb", usage -> usage.metadata().wholeBytes(), 10, 8_000, 1_000, 3),
             new Measure("stray_pieces", usage -> usage.metadata().strayPieces(), 0, 2, 1),
             new Measure("marks", usage -> usage.metadata().marks(), 0, 2, 1),
             // Any producer's lanes may be behind for a moment.
-            new Measure("lanes", usage -> usage.metadata().lanes(), 0, 50, 1),
+            new Measure("lanes", usage -> usage.metadata().lanes(), 0, 10, 1),
             new Measure("stuck_lanes", usage -> usage.metadata().stuckLanes(), 0, 2, 1));
 
     private GrowthCheck() {}
 
     /**
-     * Compares the medians of the second fifth of the samples, of the last fifth, and of those between. A leak shows in both
+     * Compares the second fifth of the samples, the last fifth, and those between. A leak shows in both
      * steps, whereas Kafka's controller takes another buffer of 8 MiB for its pool at one moment.
      */
     public static Verdict judge(List<Map<String, Usage>> samples) {
@@ -44,9 +51,9 @@ public final class GrowthCheck {
         for (Measure measure : MEASURES) {
             long most = Long.MIN_VALUE;
             for (String node : samples.get(0).keySet()) {
-                long early = median(samples.subList(part, 2 * part), node, measure);
-                long late = median(samples.subList(samples.size() - part, samples.size()), node, measure);
-                long middle = median(samples.subList(2 * part, samples.size() - part), node, measure);
+                long early = level(samples.subList(part, 2 * part), node, measure);
+                long late = level(samples.subList(samples.size() - part, samples.size()), node, measure);
+                long middle = level(samples.subList(2 * part, samples.size() - part), node, measure);
                 most = Math.max(most, (late - early) / measure.unit());
                 if (2 * Math.min(middle - early, late - middle) > early * measure.percent() / 100 + measure.slack()) {
                     findings.add(
@@ -60,11 +67,11 @@ public final class GrowthCheck {
         return new Verdict(findings.violations(), figures, List.of());
     }
 
-    private static long median(List<Map<String, Usage>> samples, String node, Measure measure) {
+    private static long level(List<Map<String, Usage>> samples, String node, Measure measure) {
         return samples.stream()
                 .map(sample -> sample.get(node))
                 .mapToLong(measure.of())
                 .sorted()
-                .toArray()[samples.size() / 2];
+                .toArray()[samples.size() * measure.quartile() / 4];
     }
 }

@@ -16,6 +16,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 class GrowthCheckTest {
     private static final int FLIPS = 50;
     private static final MetadataSnapshot FLAT = new MetadataSnapshot(30_000, 0, 132, 0, 0, 70_000);
+
+    /** One broker's whole snapshot after each flip of a real run. */
+    private static final int[] REAL_KB = {
+        22, 59, 46, 60, 71, 79, 79, 60, 62, 81, 42, 85, 68, 88, 90, 74, 68, 88, 88, 75, 36, 80, 90, 91, 88, 101, 93, 59,
+        64, 80, 80, 91, 91, 88, 103, 87, 78, 89, 89, 84, 84, 88, 88, 88, 93, 80, 70, 68, 38, 83
+    };
 
     /** Each leaves one thing a flip, or about 200 bytes. */
     enum Leak {
@@ -34,7 +41,7 @@ class GrowthCheckTest {
         MARK("marks", (state, flip) -> state.deadMarks = flip),
         LANE("stuck_lanes", (state, flip) -> state.stuckLanes = flip),
         LANES_OF_ONE_PIECE("lanes", (state, flip) -> {
-            state.stuckLanes = 3 * flip;
+            state.stuckLanes = flip;
             state.piece(flip, 1);
             state.stuckLanes = 0;
         });
@@ -111,6 +118,28 @@ class GrowthCheckTest {
     }
 
     @Test
+    void catchesPiecesThatEachGainAMarkAFlipOnAPairsEightNodes() {
+        // 48 pieces, and 17 bytes a mark.
+        long bytes = 48 * 17;
+        for (int seed = 0; seed < 20; seed++) {
+            Random random = new Random(seed);
+            List<Map<String, Usage>> run = IntStream.range(0, FLIPS)
+                    .mapToObj(flip -> IntStream.range(0, 8)
+                            .boxed()
+                            .collect(Collectors.toMap(
+                                    node -> "node-" + node,
+                                    node -> withWholeSize(
+                                            FLAT, 1_000L * REAL_KB[random.nextInt(FLIPS)] + bytes * flip))))
+                    .toList();
+
+            assertThat(GrowthCheck.judge(run).violations())
+                    .as("seed %d", seed)
+                    .flatExtracting(Violation::examples)
+                    .anyMatch(example -> example.startsWith("snapshot_kb"));
+        }
+    }
+
+    @Test
     void countsPiecesBeyondTheLimit() {
         SnapshotSketch state = new SnapshotSketch(new Random(0));
         times(64, i -> state.piece(1, 12));
@@ -147,7 +176,7 @@ class GrowthCheckTest {
         assertThat(withReport.apply("SWITCHOVER")).isGreaterThanOrEqualTo(without + 25_000);
     }
 
-    /** One node's samples. Its snapshots find the point anywhere in its cycle, and every fifth flip is a failover. */
+    /** One node's samples. They find the point anywhere in its cycle, have real sizes, and every fifth flip is a failover. */
     private static List<Usage> run(int seed, ObjIntConsumer<SnapshotSketch> leak) {
         Random random = new Random(seed);
         return IntStream.range(0, FLIPS)
@@ -162,9 +191,15 @@ class GrowthCheckTest {
                     if (failover && random.nextInt(4) == 0) {
                         state.put("outbox", "x".repeat(2 * lists));
                     }
-                    return usage(state);
+                    return withWholeSize(usage(state).metadata(), 1_000L * REAL_KB[random.nextInt(FLIPS)]);
                 })
                 .toList();
+    }
+
+    private static Usage withWholeSize(MetadataSnapshot rest, long bytes) {
+        var metadata = new MetadataSnapshot(
+                rest.bytes(), rest.strayPieces(), rest.marks(), rest.lanes(), rest.stuckLanes(), bytes);
+        return new Usage(90_000, 100, 400, 0, metadata);
     }
 
     private static Usage usage(SnapshotSketch state) {

@@ -30,7 +30,7 @@ final class SnapshotSketch {
     private static final int KAFKAS_OWN_BYTES = 20_000;
     private static final int PARTITIONS = 132;
     private static final int WIDTH = 12;
-    private static final int PRODUCERS = 40;
+    private static final int PRODUCERS = 10;
 
     /** Lanes that each further piece lists, besides a few that come and go. */
     int stuckLanes;
