@@ -8,6 +8,7 @@ import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -95,6 +96,8 @@ class FetchPathIT {
         eventually().until(() -> connections() > BROKERS);
         east.write(level, numbered("k", 20));
         awaitSameBytes(level);
+        // One more for the shadows, which have no backlog, and for longer than an unused connection is kept.
+        eventually().during(Duration.ofSeconds(8)).until(() -> connections() >= BROKERS + 2);
         assertThat(west.offset(backlog, OffsetSpec.latest())).isLessThan(BACKLOG);
 
         sandbox.heal(Sandbox.WEST);

@@ -6,6 +6,7 @@ import io.twinlog.core.mirror.Width;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -89,16 +90,20 @@ final class Feeds {
         int backlog = (int) Math.min(
                 Math.max(level, Math.ceil(share * BACKLOG_LANES)),
                 limit > 0 ? limit / THROTTLED_LANE_BYTES_A_SECOND : Width.MOST);
+        Set<Copy> away = taps.stream()
+                .filter(tap -> isAway(tap, nowNanos))
+                .map(Tap::copy)
+                .collect(Collectors.toSet());
+        // A shadow's own lag would not do: on a slow lane it hears of none.
+        boolean busy = width > 1 || !away.isEmpty();
         boolean settled = true;
         for (Tap tap : taps) {
             Copy copy = tap.copy();
             Feed from = tap.feed();
-            boolean suspect = from.lane().forBacklog() || from.hasBacklog();
-            boolean away = copy.detour.isAway(suspect && copy.lagNanos(nowNanos) > BACKLOG_NANOS, nowNanos);
             Lane lane;
-            if (copy.shadow != null && (away || width > 1)) {
+            if (copy.shadow != null && busy) {
                 lane = new Lane(source, false, SHADOW_LANE);
-            } else if (away && backlog > 0) {
+            } else if (away.contains(copy) && backlog > 0) {
                 lane = new Lane(source, true, Math.floorMod(copy.serial, backlog));
             } else {
                 lane = new Lane(source, false, Math.floorMod(copy.serial, level));
@@ -114,6 +119,11 @@ final class Feeds {
             settled &= !moves && !from.hasBacklog();
         }
         return settled;
+    }
+
+    private static boolean isAway(Tap tap, long nowNanos) {
+        boolean suspect = tap.feed().lane().forBacklog() || tap.feed().hasBacklog();
+        return tap.copy().detour.isAway(suspect && tap.copy().lagNanos(nowNanos) > BACKLOG_NANOS, nowNanos);
     }
 
     private Feed feed(Lane lane, Sources.Route route, long nowNanos) {
