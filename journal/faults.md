@@ -56,6 +56,11 @@ one fenced the retry. Kafka does not store the previous epoch. The agent [now do
 Seed 80003, at 9f43b46, [stored a retry twice](forgotten-batches.md). It also failed for five transactions that the drill's own elections had kept past their timeout, which the
 [checker](checker.md) now excuses.
 
+At dd20cbd we tried to fit thirty seeds into less time, by starting each during its predecessor's last step. Seeds 141272 to 141275 passed. (141271 had passed before, and a first
+try of 141272 was cut short by a shutdown.) Then 141276, slowed by system tests beside it, overlapped its successor for four minutes, and the two filled the disk. It broke none of P1 to P6, but
+brokers lost their disks during `verify`, so it failed and ended the series. The load keeps its rate when the drill slows down, so each delay costs disk too. A secured `chaos`, seed 867401,
+met the same end at its ninth step, beside another drill. Run one at a time.
+
 The refused failover was the command's mistake. The driver's disk was wiped before it had answered, the next driver finished the flip, and the repeated
 order met a cluster that was already the writer. An ID in the order would tell it from a command to the wrong cluster, but needs a change to what is stored.
 The command reads the link's generation before it orders, which needs none.
