@@ -30,3 +30,21 @@ The network between those machines was congested, with round trips of up to 500 
   For backlogs the limits are now four times that, and status adds the time that an answer queued.
 - The shadows waited behind records, and every recovery point waited for them. They now get a connection of their own when
   the line is busy, and go first in follower fetches.
+
+## A shadow on a slow lane
+
+`kestrel-crash`, seed 867402 at f4bfcec, failed `no-reread-below-commit` 90 times. The failover undid commits that were 5.2 to 8.8 s old, all in one partition of the group
+offsets. Its shadow had got nothing for 10 s, while three others from the same broker were 0.1 s behind. That broker's plain partitions were up to 21 s behind.
+A shadow left the shared lane only for a lag of its own, and came back when its detour ended. On a slow lane it hears of no lag. That is read from the code: the run does not record lanes.
+
+| Option | Why not |
+|---|---|
+| Always a lane for the shadows | A second stream from each broker in steady running, whose CPU we did not measure |
+| A lane above some number of partitions | The number would be a guess |
+| A lane while any partition of that broker is on a detour | Chosen. It is what the manual already said. `FetchPathIT` times out without it |
+
+A lane on which no partition hears of any lag can still hold the shadows up.
+
+The same seed at 9e3f15b passed that rule, and failed because its rejoin took 124 s, where the drill waits 120 and the first run took 82. The broker that was killed in it was the
+driver, and needed 70 s to load its logs. The switchover took 63 s against 50, with a system test running until it began. One run each, at a load average near 300, cannot say
+whether the further connections made anything slower, or whether the fix is why the rule held.
