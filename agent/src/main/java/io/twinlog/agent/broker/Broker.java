@@ -196,6 +196,11 @@ public final class Broker implements LocalCluster {
     }
 
     @Override
+    public int protocolWith(Link link) {
+        return service(Versions.class).spokenWith(link);
+    }
+
+    @Override
     public <T> Optional<T> attachment(String link, String key, Class<T> type) {
         return view.attachment(link, key, type);
     }

@@ -44,6 +44,11 @@ final class Versions implements Component {
         broker.threads().repeat("versions", PAUSE, this::refresh);
     }
 
+    int spokenWith(Link link) {
+        int others = Math.min(heardFrom(Address.peer(link.spec())), heardFrom(witness(link)));
+        return Math.min(broker.view().protocol(), others);
+    }
+
     private int heardFrom(Address other) {
         return heard.getOrDefault(other, 0);
     }

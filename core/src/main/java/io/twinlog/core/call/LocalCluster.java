@@ -22,6 +22,9 @@ public interface LocalCluster {
 
     List<Link> links();
 
+    /** The protocol that every node of this cluster, the other cluster and the witness speak; 0 until all were heard. */
+    int protocolWith(Link link);
+
     <T> Optional<T> attachment(String link, String key, Class<T> type);
 
     Set<String> attachmentNames(String link);

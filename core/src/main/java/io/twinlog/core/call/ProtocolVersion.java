@@ -8,8 +8,10 @@ public record ProtocolVersion(int version) {
     /** Release 0.1.0, which does not serve {@link AskVersion}. */
     public static final int FIRST = 1;
 
-    /** Release 0.2.0. */
-    public static final int LATEST = 2;
+    /** Release 0.3.0. */
+    public static final int THIRD = 3;
+
+    public static final int LATEST = THIRD;
 
     /** To a witness, or to any broker, which answers for its whole cluster. */
     public record AskVersion() implements Call<ProtocolVersion> {}

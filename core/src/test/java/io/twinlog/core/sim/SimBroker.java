@@ -6,6 +6,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.flip.PeerRoutes;
@@ -201,6 +202,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     @Override
     public List<Link> links() {
         return view.links();
+    }
+
+    @Override
+    public int protocolWith(Link link) {
+        return ProtocolVersion.LATEST;
     }
 
     @Override
