@@ -10,8 +10,10 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
@@ -173,13 +175,24 @@ final class Cutter {
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
-            leader.abortBelow(
-                    Logs.lineage(leader.log()).startOfBand(link.state().localBand()));
+            if (!keepsTransactions(link)) {
+                leader.abortBelow(
+                        Logs.lineage(leader.log()).startOfBand(link.state().localBand()));
+            }
         });
         if (!finished) {
             throw new NoAnswer("its leader changed, or it is open already");
         }
         return suffix;
+    }
+
+    /** The order decides until the link opens, and the stored cuts after that. A copy that leaves its link keeps none. */
+    private boolean keepsTransactions(Link link) {
+        if (link.phase().writerSide()) {
+            return broker.view().cuts(link).map(Cuts::keepsTransactions).orElse(false);
+        }
+        Order order = link.state().order();
+        return !link.state().releasing() && order != null && order.keepsTransactions();
     }
 
     /** Until the whole ISR has the cut, a new leader could bring the suffix back or end lower. */
@@ -224,7 +237,7 @@ final class Cutter {
                             .filter(suffix -> isOf(suffix, leader) && suffix.suffixStart() == cut)
                             .findFirst())
                     .ifPresent(suffixes::add);
-            if (cut < lineage.end()) {
+            if (cut < lineage.end() && !keepsTransactions(link)) {
                 Map<Long, Integer> producerEpochs = new HashMap<>();
                 log.activeProducers()
                         .forEach(producer -> producerEpochs.put(producer.producerId(), producer.producerEpoch() - 1));

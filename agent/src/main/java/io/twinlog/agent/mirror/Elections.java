@@ -95,10 +95,11 @@ final class Elections {
         }
     }
 
-    /** 0 without a cut. The epochs alone would not do: retention moves their start past transactions that are live. */
+    /** 0 without a cut that aborts. The epochs alone would not do: retention moves their start past transactions that are live. */
     private long oldGenerationEnd(Link link, UnifiedLog log) {
         return broker.view()
                 .cuts(link)
+                .filter(cuts -> !cuts.keepsTransactions())
                 .map(cuts -> cuts.positions().get(LinkView.id(log)))
                 .map(cut -> Math.min(cut.offset(), Logs.lineage(log).startOfBand(link.generation())))
                 .orElse(0L);

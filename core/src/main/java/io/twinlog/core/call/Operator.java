@@ -63,6 +63,7 @@ public interface Operator {
      *
      * @param startMs how long the command's process took to start, for the report
      * @param connectMs how long it then took to reach a broker
+     * @param abortOpenTransactions whether a switchover aborts what is open, as a failover does
      */
     record StartFlip(
             @Nullable String link,
@@ -71,15 +72,20 @@ public interface Operator {
             long timeoutMs,
             boolean vouchPeerDead,
             long startMs,
-            long connectMs)
+            long connectMs,
+            boolean abortOpenTransactions)
             implements Call<Progress> {
         public StartFlip(
                 @Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead) {
-            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0);
+            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false);
         }
 
         public StartFlip after(long startedMs, long connectedMs) {
-            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs);
+            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs, abortOpenTransactions);
+        }
+
+        public StartFlip abortingOpenTransactions(boolean abort) {
+            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort);
         }
     }
 

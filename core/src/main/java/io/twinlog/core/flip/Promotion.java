@@ -55,7 +55,7 @@ final class Promotion {
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
-                .thenApply(cut -> found.toCuts(generation, failover, Rounds.partitions(job.site, link)))
+                .thenApply(cut -> found.toCuts(generation, failover, order.keepsTransactions(), Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
@@ -121,7 +121,7 @@ final class Promotion {
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
         return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
-            Cuts cuts = found.toCuts(earlier.generation(), earlier.lossy(), pending);
+            Cuts cuts = found.toCuts(earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), pending);
             if (cuts.pending().equals(earlier.pending())) {
                 throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
             }
@@ -137,7 +137,7 @@ final class Promotion {
 
     private CompletableFuture<Cuts> settle(Cuts cuts) {
         Steps.SettleTransactions transactions =
-                new Steps.SettleTransactions(link.at(), cuts.lossy(), cuts.abortedProducers());
+                new Steps.SettleTransactions(link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
         return settleGroups(cuts)
                 .thenCombine(
                         briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, transactions, ended -> {})),

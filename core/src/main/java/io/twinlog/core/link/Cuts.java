@@ -10,9 +10,10 @@ import java.util.Set;
  * @param lossy whether records may have been lost: true after a failover
  * @param pending partitions that could not be cut yet, and stay closed
  * @param abortedProducers the producer IDs whose epochs the cuts' markers have fenced
+ * @param keepsTransactions whether the transactions that were open at the cut go on; otherwise the cut aborted them
  */
 public record Cuts(
-        int generation, boolean lossy, Positions positions, Set<PartitionId> pending, Set<Long> abortedProducers) {
+        int generation, boolean lossy, Positions positions, Set<PartitionId> pending, Set<Long> abortedProducers, boolean keepsTransactions) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
 
@@ -21,6 +22,6 @@ public record Cuts(
     }
 
     public Cuts(int generation, boolean lossy, Positions positions, Set<PartitionId> pending) {
-        this(generation, lossy, positions, pending, Set.of());
+        this(generation, lossy, positions, pending, Set.of(), false);
     }
 }

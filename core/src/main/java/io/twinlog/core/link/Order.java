@@ -11,10 +11,20 @@ import java.util.UUID;
  * @param vouched whether the operator's word stands in for the witness and the arming
  * @param timeoutMs how long a switchover may pause writes
  * @param phaseMs the phases that the old writer timed before it handed over
+ * @param keepsTransactions whether open transactions cross as they are; otherwise the cut aborts them
  */
 public record Order(
-        UUID id, FlipReport.Kind kind, String orderedBy, boolean vouched, long timeoutMs, Map<String, Long> phaseMs) {
+        UUID id, FlipReport.Kind kind, String orderedBy, boolean vouched, long timeoutMs, Map<String, Long> phaseMs, boolean keepsTransactions) {
+    public Order(
+            UUID id, FlipReport.Kind kind, String orderedBy, boolean vouched, long timeoutMs, Map<String, Long> phaseMs) {
+        this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false);
+    }
+
+    public Order keepingTransactions(boolean keeps) {
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keeps);
+    }
+
     public Order withPhases(Map<String, Long> timed) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions);
     }
 }
