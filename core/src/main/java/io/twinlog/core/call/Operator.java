@@ -81,7 +81,8 @@ public interface Operator {
         }
 
         public StartFlip after(long startedMs, long connectedMs) {
-            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs, abortOpenTransactions);
+            return new StartFlip(
+                    link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs, abortOpenTransactions);
         }
 
         public StartFlip abortingOpenTransactions(boolean abort) {

@@ -69,6 +69,7 @@ final class Findings {
                 lossy,
                 new Positions(new HashMap<>(cuts)),
                 uncut(partitions),
-                aborted.stream().map(AbortedTransaction::producerId).collect(Collectors.toSet()), keepsTransactions);
+                aborted.stream().map(AbortedTransaction::producerId).collect(Collectors.toSet()),
+                keepsTransactions);
     }
 }

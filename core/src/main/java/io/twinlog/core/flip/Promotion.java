@@ -55,7 +55,8 @@ final class Promotion {
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
-                .thenApply(cut -> found.toCuts(generation, failover, order.keepsTransactions(), Rounds.partitions(job.site, link)))
+                .thenApply(cut -> found.toCuts(
+                        generation, failover, order.keepsTransactions(), Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
@@ -136,8 +137,8 @@ final class Promotion {
     }
 
     private CompletableFuture<Cuts> settle(Cuts cuts) {
-        Steps.SettleTransactions transactions =
-                new Steps.SettleTransactions(link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
+        Steps.SettleTransactions transactions = new Steps.SettleTransactions(
+                link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
         return settleGroups(cuts)
                 .thenCombine(
                         briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, transactions, ended -> {})),

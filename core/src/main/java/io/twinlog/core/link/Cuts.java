@@ -13,7 +13,12 @@ import java.util.Set;
  * @param keepsTransactions whether the transactions that were open at the cut go on; otherwise the cut aborted them
  */
 public record Cuts(
-        int generation, boolean lossy, Positions positions, Set<PartitionId> pending, Set<Long> abortedProducers, boolean keepsTransactions) {
+        int generation,
+        boolean lossy,
+        Positions positions,
+        Set<PartitionId> pending,
+        Set<Long> abortedProducers,
+        boolean keepsTransactions) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
 

@@ -14,9 +14,20 @@ import java.util.UUID;
  * @param keepsTransactions whether open transactions cross as they are; otherwise the cut aborts them
  */
 public record Order(
-        UUID id, FlipReport.Kind kind, String orderedBy, boolean vouched, long timeoutMs, Map<String, Long> phaseMs, boolean keepsTransactions) {
+        UUID id,
+        FlipReport.Kind kind,
+        String orderedBy,
+        boolean vouched,
+        long timeoutMs,
+        Map<String, Long> phaseMs,
+        boolean keepsTransactions) {
     public Order(
-            UUID id, FlipReport.Kind kind, String orderedBy, boolean vouched, long timeoutMs, Map<String, Long> phaseMs) {
+            UUID id,
+            FlipReport.Kind kind,
+            String orderedBy,
+            boolean vouched,
+            long timeoutMs,
+            Map<String, Long> phaseMs) {
         this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false);
     }
 
