@@ -52,6 +52,11 @@ final class SandboxCommands {
         target.apply(Sandbox::kill, "killed");
     }
 
+    @Command(name = "power-loss", description = "Crash the target, and drop a tail of what each log had not synced.")
+    void powerLoss(@Mixin Target target) {
+        target.apply(Sandbox::powerLoss, "lost its power");
+    }
+
     @Command(description = "Shut the target down in order.")
     void stop(@Mixin Target target) {
         target.apply(Sandbox::stop, "stopped");

@@ -16,7 +16,6 @@ final class KafkaSettings {
             "log.index.size.max.bytes", "262144",
             "log.cleaner.dedupe.buffer.size", "16777216",
             "group.coordinator.threads", "2",
-            "group.initial.rebalance.delay.ms", "0",
             "socket.send.buffer.bytes", "-1",
             "socket.receive.buffer.bytes", "-1",
             "broker.heartbeat.interval.ms", "500");

@@ -1,5 +1,8 @@
 package io.twinlog.lab.sandbox;
 
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
@@ -189,6 +192,22 @@ public final class Sandbox implements AutoCloseable {
     /** Ends the target's processes at once, as a crash does. */
     public void kill(String target) {
         processes.end("KILL", target);
+    }
+
+    /**
+     * Kills the target, and each of its partition logs loses its own unsynced tail.
+     *
+     * @return by {@code TOPIC-PARTITION}, the first offset that some replica lost
+     */
+    public Map<String, Long> powerLoss(String target, RandomGenerator random) {
+        kill(target);
+        return processes.nodes(target).stream()
+                .flatMap(node -> PowerLoss.strike(node, random).entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min));
+    }
+
+    public void powerLoss(String target) {
+        powerLoss(target, new SplittableRandom());
     }
 
     /** Shuts the target down in Kafka's orderly way. */
