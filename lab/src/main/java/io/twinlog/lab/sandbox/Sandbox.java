@@ -1,8 +1,5 @@
 package io.twinlog.lab.sandbox;
 
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
@@ -14,6 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
