@@ -36,6 +36,13 @@
       <version>1.7.36</version>
       <scope>runtime</scope>
     </dependency>
+    <!-- Kafka's client needs it for OAuth, and leaves it to its user. -->
+    <dependency>
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.twinlog.core.Refusal;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,12 +21,13 @@ public interface Dialer {
 
     /** From a Kafka client's settings. */
     static Dialer of(Supplier<? extends Map<?, ?>> settings) {
+        AtomicReference<ChannelBuilder> lastClosed = new AtomicReference<>();
         return () -> {
             Map<Object, Object> all = new HashMap<>(settings.get());
             all.putIfAbsent(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "unused:1");
             AdminClientConfig config = new AdminClientConfig(all, false) {};
             checkLogin(config);
-            return ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext());
+            return new KeptLogin(ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()), lastClosed);
         };
     }
 

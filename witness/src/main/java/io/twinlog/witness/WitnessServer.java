@@ -1,11 +1,6 @@
 package io.twinlog.witness;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsExchange;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
+import java.util.Objects;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.ProtocolVersion;
@@ -15,22 +10,14 @@ import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.TellWitness;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.store.Packet;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,35 +25,22 @@ import org.slf4j.LoggerFactory;
 /** Serves a {@link WitnessLedger} over HTTP. It dials nobody and stores nothing. */
 public final class WitnessServer implements AutoCloseable {
     static final String CALL_PATH = "/call";
-    private static final int MAX_BODY_BYTES = 4096;
     private static final Logger LOG = LoggerFactory.getLogger(WitnessServer.class);
-    private static final int MAX_THREADS = 512;
     private static final long RELOAD_SECONDS = 2;
 
-    static {
-        // The JDK's server takes these only as system properties. Without a time limit, a line that is cut in the
-        // middle of a request would hold a thread for ever.
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "5");
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "5");
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxIdleConnections", "4096");
-        System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
-    }
-
     private final WitnessLedger ledger = new WitnessLedger(UUID::randomUUID, System::nanoTime);
-    private final ExecutorService handlers =
-            new ThreadPoolExecutor(0, MAX_THREADS, 60, TimeUnit.SECONDS, new SynchronousQueue<>());
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor();
     private final Supplier<Map<String, String>> settings;
     private final InetSocketAddress address;
     private TlsWatcher.Loaded tls;
-    private HttpServer server;
+    private WitnessListener server;
 
     private WitnessServer(InetSocketAddress bind, Supplier<Map<String, String>> settings) {
         this.settings = settings;
         tls = TlsWatcher.load(settings.get(), null);
         checkExposure(bind, tls);
-        server = listen(bind, tls, ledger, handlers);
-        address = new InetSocketAddress(bind.getAddress(), server.getAddress().getPort());
+        server = listen(bind, tls);
+        address = new InetSocketAddress(bind.getAddress(), server.port());
     }
 
     /** @param settings the {@link TlsSettings#SERVER_NAMES}, or none for plain HTTP; asked for again every few seconds */
@@ -89,8 +63,7 @@ public final class WitnessServer implements AutoCloseable {
     @Override
     public synchronized void close() {
         reloader.shutdown();
-        server.stop(0);
-        handlers.shutdown();
+        server.close();
     }
 
     /** Listens afresh, so that a client that is no longer trusted loses its connection too. The ledger stays. */
@@ -99,8 +72,8 @@ public final class WitnessServer implements AutoCloseable {
             TlsWatcher.Loaded now = TlsWatcher.load(settings.get(), tls);
             if (now != tls && !reloader.isShutdown()) {
                 checkExposure(address, now);
-                server.stop(0);
-                server = listen(address, now, ledger, handlers);
+                server.close();
+                server = listen(address, now);
                 tls = now;
                 LOG.info("The witness loaded new certificates");
             }
@@ -122,44 +95,15 @@ public final class WitnessServer implements AutoCloseable {
         }
     }
 
-    private static HttpServer listen(
-            InetSocketAddress bind, TlsWatcher.Loaded tls, WitnessLedger ledger, Executor handlers) {
-        try {
-            SSLContext context = tls.context();
-            HttpServer server = context == null ? HttpServer.create(bind, MAX_THREADS) : secured(bind, context);
-            server.setExecutor(handlers);
-            server.createContext("/health", exchange -> respond(exchange, "ok\n".getBytes(StandardCharsets.UTF_8)));
-            server.createContext(CALL_PATH, exchange -> {
-                respond(exchange, Packet.write(serve(exchange, tls.admission(), ledger)));
-            });
-            server.start();
-            return server;
-        } catch (IOException e) {
-            throw new Refusal("The witness cannot listen on " + bind.getHostString() + ":" + bind.getPort() + " ("
-                    + e.getMessage() + "); choose another address or port.");
-        }
+    private WitnessListener listen(InetSocketAddress bind, TlsWatcher.Loaded tls) {
+        return new WitnessListener(
+                bind, tls.context(), (caller, request) -> Packet.write(serve(caller, tls.admission(), request)));
     }
 
-    private static HttpServer secured(InetSocketAddress bind, SSLContext tls) throws IOException {
-        HttpsServer server = HttpsServer.create(bind, MAX_THREADS);
-        server.setHttpsConfigurator(new HttpsConfigurator(tls) {
-            @Override
-            public void configure(HttpsParameters connection) {
-                SSLParameters parameters = tls.getDefaultSSLParameters();
-                parameters.setNeedClientAuth(true);
-                connection.setSSLParameters(parameters);
-            }
-        });
-        return server;
-    }
-
-    private static Reply serve(HttpExchange exchange, @Nullable Admission admission, WitnessLedger ledger)
-            throws IOException {
-        byte[] request = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES);
+    private Reply serve(@Nullable X509Certificate caller, @Nullable Admission admission, byte[] request) {
         try {
             if (admission != null) {
-                admission.check((X509Certificate)
-                        ((HttpsExchange) exchange).getSSLSession().getPeerCertificates()[0]);
+                admission.check(Objects.requireNonNull(caller));
             }
         } catch (Refusal e) {
             return Reply.failed(e);
@@ -182,13 +126,6 @@ public final class WitnessServer implements AutoCloseable {
             throw Unsupported.by("witness", envelope.type(), "upgrade it");
         } catch (RuntimeException e) {
             return Reply.failed(e);
-        }
-    }
-
-    private static void respond(HttpExchange exchange, byte[] body) throws IOException {
-        try (exchange) {
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
         }
     }
 }

@@ -20,10 +20,8 @@ import io.twinlog.core.call.Reply;
 import io.twinlog.core.flip.PeerRoutes;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import kafka.server.BrokerServer;
@@ -45,7 +43,7 @@ public final class BrokerNetwork implements Network, AutoCloseable {
     private final Connections controllers;
     private final Connections peers =
             new Connections(Dialer.of(() -> Agent.settings().peer()));
-    private final Map<Address.Peer, ClusterClient> peerClients = new ConcurrentHashMap<>();
+    private final PeerBrokers peerBrokers;
     private final PeerRoutes routes;
     private final ThreadLocal<Encoded> lastEncoded = new ThreadLocal<>();
 
@@ -56,6 +54,7 @@ public final class BrokerNetwork implements Network, AutoCloseable {
 
     BrokerNetwork(Broker broker, BrokerServer server) {
         this.broker = broker;
+        peerBrokers = new PeerBrokers(broker, peers);
         KafkaConfig config = server.config();
         activeController = RaftControllerNodeProvider.create(server.raftManager(), config);
         ControllerInformation controller = activeController.get();
@@ -76,6 +75,8 @@ public final class BrokerNetwork implements Network, AutoCloseable {
 
     void start() {
         routes.start();
+        broker.threads().repeat("peers", Duration.ofSeconds(1), peerBrokers::learnWhatIsDue);
+        broker.threads().repeat("pings", Connections.PING_EVERY, () -> List.of(peers, controllers, brokers).forEach(Connections::pingIdle));
     }
 
     private static Connections connections(
@@ -198,9 +199,7 @@ public final class BrokerNetwork implements Network, AutoCloseable {
 
     /** Finds a live broker of the other cluster. */
     public ClusterClient peer(Address.Peer peer) {
-        return peer.clusterId() == null
-                ? new ClusterClient(peers, peer.bootstrap(), null)
-                : peerClients.computeIfAbsent(peer, key -> new ClusterClient(peers, key.bootstrap(), key.clusterId()));
+        return peerBrokers.client(peer);
     }
 
     /** For Kafka's own requests, and calls with {@link Carrier}, to a chosen broker of the other cluster. */
