@@ -77,6 +77,7 @@ public final class ClusterClient {
 
     /** A proxy accepts connections for a broker that is down, and only an answer shows the difference. */
     private Endpoint greet(Endpoint broker, Duration timeout) {
-        return connections.with(broker, timeout, connection -> connection.greeted(timeout).endpoint());
+        return connections.with(
+                broker, timeout, connection -> connection.greeted(timeout).endpoint());
     }
 }

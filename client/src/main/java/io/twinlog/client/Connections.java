@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Deque;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Lends connections. Kafka serves one request of a connection at a time, so each call in flight has its own. */
 public final class Connections implements AutoCloseable {
@@ -77,7 +77,8 @@ public final class Connections implements AutoCloseable {
             for (KafkaConnection connection : List.copyOf(pool)) {
                 boolean wanted = rank++ < PINGED_PER_ENDPOINT;
                 if (pool.remove(connection)) {
-                    if (connection.isSound(trustedSilence) && (!wanted || connection.pingIfSilent(trustedSilence.dividedBy(5)))) {
+                    if (connection.isSound(trustedSilence)
+                            && (!wanted || connection.pingIfSilent(trustedSilence.dividedBy(5)))) {
                         pool.addLast(connection);
                     } else {
                         connection.close();

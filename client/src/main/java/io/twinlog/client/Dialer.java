@@ -1,9 +1,9 @@
 package io.twinlog.client;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.twinlog.core.Refusal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;

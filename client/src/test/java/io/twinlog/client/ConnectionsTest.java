@@ -83,8 +83,8 @@ class ConnectionsTest {
                 brokers.add(FakeBroker.silent());
             }
             brokers.add(new FakeBroker());
-            ClusterClient client =
-                    new ClusterClient(connections, List.of(brokers.get(0).endpoint().toString()), null);
+            ClusterClient client = new ClusterClient(
+                    connections, List.of(brokers.get(0).endpoint().toString()), null);
             client.knowBrokers(brokers.stream().map(FakeBroker::endpoint).toList());
 
             Endpoint found = client.withBroker(LIMIT, broker -> broker);
@@ -125,11 +125,14 @@ class ConnectionsTest {
     @Test
     void logsInOnceWhileTheOtherSideIsDown() throws Exception {
         Dialer dialer = Dialer.of(() -> Map.of(
-                "security.protocol", "SASL_PLAINTEXT",
-                "sasl.mechanism", "OAUTHBEARER",
-                "sasl.login.callback.handler.class", CountingLogin.class.getName(),
+                "security.protocol",
+                "SASL_PLAINTEXT",
+                "sasl.mechanism",
+                "OAUTHBEARER",
+                "sasl.login.callback.handler.class",
+                CountingLogin.class.getName(),
                 "sasl.jaas.config",
-                        OAuthBearerLoginModule.class.getName() + " required unsecuredLoginStringClaim_sub=\"link\";"));
+                OAuthBearerLoginModule.class.getName() + " required unsecuredLoginStringClaim_sub=\"link\";"));
         Endpoint down;
         try (FakeBroker broker = new FakeBroker()) {
             down = broker.endpoint();

@@ -1,6 +1,5 @@
 package io.twinlog.witness;
 
-import java.util.Objects;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.ProtocolVersion;
@@ -13,6 +12,7 @@ import io.twinlog.core.store.Packet;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

@@ -76,7 +76,11 @@ public final class BrokerNetwork implements Network, AutoCloseable {
     void start() {
         routes.start();
         broker.threads().repeat("peers", Duration.ofSeconds(1), peerBrokers::learnWhatIsDue);
-        broker.threads().repeat("pings", Connections.PING_EVERY, () -> List.of(peers, controllers, brokers).forEach(Connections::pingIdle));
+        broker.threads()
+                .repeat(
+                        "pings",
+                        Connections.PING_EVERY,
+                        () -> List.of(peers, controllers, brokers).forEach(Connections::pingIdle));
     }
 
     private static Connections connections(
