@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import java.util.Objects;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
@@ -55,7 +56,7 @@ public final class ClusterClient {
 
     /** Runs blocking work against a broker that answers. A failure moves later work to another broker. */
     public <T> T withBroker(Duration timeout, Function<Endpoint, T> work) {
-        Endpoint broker = preferred.get();
+        Endpoint broker = Objects.requireNonNull(preferred.get());
         try {
             if (!connections.hasIdle(broker)) {
                 broker = Dials.first(startingAt(broker), timeout, this::greet, late -> {});

@@ -1,5 +1,6 @@
 package io.twinlog.lab.drill;
 
+import java.util.HashMap;
 import io.twinlog.lab.drill.check.ReplicaLog;
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Topics;
@@ -25,6 +26,7 @@ final class Disasters {
     private static final long WRITING_MS = 2_000;
     private static final long AWAKE_ALONE_MS = 3_000;
     private static final long HEARING_MS = 1_500;
+    private static final long PAST_THE_LEASE_MS = 5_000;
 
     private final Sandbox sandbox;
     private final Layout layout;
@@ -44,6 +46,11 @@ final class Disasters {
         switch (step) {
             case FAILOVER_SILENT -> sandbox.silence(writer.toString());
             case FAILOVER_ISOLATED -> sandbox.isolate(writer.toString());
+            case FAILOVER_LATE -> {
+                sandbox.kill(writer.toString());
+                Faults.sleep(PAST_THE_LEASE_MS);
+            }
+            case FAILOVER_POWER_LOSS -> cutPower(writer);
             case FAILOVER_LAGGING -> {
                 everyThirdBroker(writer.other(), 2).forEach(broker -> sandbox.isolate(broker.name()));
                 Faults.sleep(FALLING_BEHIND_MS);
@@ -62,6 +69,19 @@ final class Disasters {
             }
             default -> sandbox.kill(writer.toString());
         }
+    }
+
+    private void cutPower(Site writer) {
+        long startUs = Clock.nowUs();
+        Map<String, Long> lost = sandbox.powerLoss(writer.toString(), random);
+        Map<Integer, Long> lostFrom = new HashMap<>();
+        for (int number = 0; number < layout.profile().partitions(); number++) {
+            Long offset = lost.get(layout.name(number).toString());
+            if (offset != null) {
+                lostFrom.put(number, offset);
+            }
+        }
+        timeline.accept(new Fault("cut the power of " + writer, startUs, Clock.nowUs(), 0, null, lostFrom));
     }
 
     /** Whether a frozen region wakes in the middle of the failover, rather than just before its rejoin. */

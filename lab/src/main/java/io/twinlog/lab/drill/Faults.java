@@ -101,6 +101,10 @@ final class Faults {
             case KILL_BROKER -> restart("kill ", broker, ms, sandbox::kill);
             case PAUSE_BROKER -> pause(broker, ms);
             case WIPE_BROKER -> restart("wipe the disk of ", broker, ms, sandbox::wipe);
+            case POWER_LOSS_BROKER -> {
+                SplittableRandom tails = random.split();
+                yield restart("cut the power of ", broker, ms, target -> sandbox.powerLoss(target, tails));
+            }
             case FILL_BROKER -> fill(broker, ms);
             case OLD_DISK -> restart("put an old disk into ", driver(site), ms, sandbox::restoreDisk);
             case ISOLATE_BROKER -> hold("isolate " + broker, ms, () -> sandbox.isolate(broker), heal);

@@ -108,6 +108,15 @@ public final class ManualDrill {
             throw new Refusal(
                     "'" + step + "' is not a flip; cause it yourself and note it with 'twinlog drill fault'.");
         }
+        try {
+            return order(operator, step);
+        } catch (Refusal e) {
+            operator.problem(String.valueOf(e.getMessage()));
+            throw e;
+        }
+    }
+
+    private static double order(Operator operator, Step step) {
         if (step != Step.REJOIN) {
             Flip flip = operator.flip(step);
             return Clock.seconds(flip.endUs() - flip.startUs());

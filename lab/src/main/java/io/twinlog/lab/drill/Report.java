@@ -57,6 +57,7 @@ public record Report(
                     .formatted(flip.step(), flip.to(), flip.flipS(), flip.commandS(), flip.recordsLost()));
             lines.add("    last write  " + flip.lastWrite());
             lines.add("    last read   " + flip.lastRead());
+            lines.add("    last transaction " + flip.lastTransaction());
             lines.add("    last commit %s; longest wait %.2f s".formatted(flip.lastCommit(), flip.commitWaitS()));
             lines.add("    most metadata requests: %d, %s".formatted(flip.metadataRequests(), flip.busiestClient()));
         }

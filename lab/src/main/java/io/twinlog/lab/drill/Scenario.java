@@ -103,6 +103,7 @@ final class Scenario {
                         case FAILOVER_LAGGING ->
                             "Holding some brokers of " + from.other() + " back, then killing " + from + ".";
                         case FAILOVER_UNCLEAN -> "Making " + from + " elect replicas that are behind, then killing it.";
+                        case FAILOVER_POWER_LOSS -> "Cutting the power of " + from + ", with transactions open.";
                         default -> "Killing every node of " + from + ", with transactions open.";
                     });
             operator.during("the loss of " + from, () -> disasters.loseRegion(step, from));

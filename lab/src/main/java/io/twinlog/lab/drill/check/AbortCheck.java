@@ -58,6 +58,7 @@ record AbortCheck(Evidence evidence) implements Check {
         if (flip.failover()
                 && end.outcome() == Outcome.COMMITTED
                 && partition.tears.lowest(end.beganUs(), flip.startUs()).isEmpty()
+                && evidence.excuses().lostWithPowerFrom(flip, partition.number) == Long.MAX_VALUE
                 && servedAsCommitted(partition, flip, first)) {
             evidence.excuses()
                     .rejoinAfter(flip)

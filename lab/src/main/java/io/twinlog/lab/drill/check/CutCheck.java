@@ -110,6 +110,7 @@ record CutCheck(Evidence evidence) implements Check {
         Set<Place> savedByOld = exported(partition, flip.from());
         Set<Place> savedByNew = exported(partition, flip.to());
         Set<Place> acknowledged = new HashSet<>();
+        long onDiskBelow = evidence.excuses().lostWithPowerFrom(flip, partition.number);
         for (Sent sent : partition.sent.values()) {
             if (!sent.acknowledged()
                     || partition.log.holds(sent)
@@ -122,9 +123,10 @@ record CutCheck(Evidence evidence) implements Check {
             }
             Place place = new Place(sent.offset(), sent.id());
             acknowledged.add(place);
-            if (!suffix.contains(sent.offset())) {
+            boolean onDisk = sent.offset() < onDiskBelow;
+            if (onDisk && !suffix.contains(sent.offset())) {
                 partition.report(Rule.SUFFIX_REPORTED, describe(sent) + " was lost, but " + reported);
-            } else if (!savedByOld.contains(place)) {
+            } else if (onDisk && !savedByOld.contains(place)) {
                 partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(sent) + " was lost and is not in the export of " + flip.from());
@@ -136,7 +138,7 @@ record CutCheck(Evidence evidence) implements Check {
             }
         }
         servedPastCut(partition, flip, cut, rejoin)
-                .filter(read -> !acknowledged.contains(Place.of(read)))
+                .filter(read -> read.offset() < onDiskBelow && !acknowledged.contains(Place.of(read)))
                 .forEach(read -> {
                     if (!suffix.contains(read.offset())) {
                         partition.report(Rule.SUFFIX_REPORTED, describe(read) + ", but " + reported);

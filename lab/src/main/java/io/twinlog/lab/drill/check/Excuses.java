@@ -2,6 +2,7 @@ package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 
+import java.util.Objects;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
@@ -80,6 +81,17 @@ final class Excuses {
     static boolean pastCut(Flip flip, int partition, long offset) {
         // A missing cut is a violation of its own, and would only be repeated for every record.
         return offset >= flip.cuts().getOrDefault(partition, 0L);
+    }
+
+    /** The first offset that the loss of power before this failover took from the old writer's disks, which cannot list or save it. */
+    long lostWithPowerFrom(Flip flip, int partition) {
+        return timeline.faults().stream()
+                .filter(fault -> fault.startUs() > reignStartUs(flip) && fault.startUs() < flip.startUs())
+                .map(Timeline.Fault::lostFrom)
+                .filter(Objects::nonNull)
+                .mapToLong(lostFrom -> lostFrom.getOrDefault(partition, Long.MAX_VALUE))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Whether a failover may have lost or clamped this commit before the record was read. */

@@ -3,7 +3,8 @@ package io.twinlog.lab.drill.check;
 /**
  * One flip as clients felt it. Times are from the command.
  *
- * @param flipS until the last partition had acknowledged and the last group was reading
+ * @param flipS until the last partition had acknowledged, the last group was reading and the last transactional producer was across
+ * @param lastTransaction the last transactional producer to write to the new writer and end that transaction
  * @param lastCommit the last transactional producer to commit on the new writer
  * @param commitWaitS the longest that a commit or abort took
  * @param writeGapS the longest time in which a partition acknowledged nothing
@@ -17,6 +18,7 @@ public record FlipFigures(
         double flipS,
         Last lastWrite,
         Last lastRead,
+        Last lastTransaction,
         Last lastCommit,
         double commitWaitS,
         double writeGapS,

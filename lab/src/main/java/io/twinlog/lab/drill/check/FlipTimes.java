@@ -23,13 +23,15 @@ import java.util.stream.IntStream;
 
 /** Times each flip from the clients' records, and requires that every client got across. */
 final class FlipTimes implements Check {
-    private static final long PROBE_PERIOD_US = Clock.SECOND_US / 2;
     private static final long MINUTE_US = 60 * Clock.SECOND_US;
 
     private static final class Tally {
         final Map<Integer, Long> firstWriteUs = new ConcurrentHashMap<>();
         final Map<Integer, Client> firstWriter = new ConcurrentHashMap<>();
         final Map<Client, Long> firstReadUs = new ConcurrentHashMap<>();
+        /** By transaction, when the new writer first acknowledged a record of it. */
+        final Map<Long, Long> transactionUs = new ConcurrentHashMap<>();
+
         final LongAccumulator gapUs = new LongAccumulator(Math::max, 0);
         final LongAdder lost = new LongAdder();
     }
@@ -59,12 +61,16 @@ final class FlipTimes implements Check {
     private void timeWrites(PartitionHistory partition, List<Sent> acknowledged, Flip flip, Tally tally) {
         long nextFlipUs = evidence.excuses().nextFlipUs(flip);
         long previousUs = flip.startUs();
+        long probeUs = evidence.layout().profile().probeMs() * 1_000L;
         for (Sent sent : acknowledged) {
             boolean kept = partition.log.holds(sent);
             if (!kept
                     && !partition.cleaned(sent.offset())
                     && partition.cutOff(sent).filter(flip::equals).isPresent()) {
                 tally.lost.increment();
+            }
+            if (kept && sent.transaction() != 0 && sent.doneUs() < nextFlipUs && Excuses.pastCut(flip, partition.number, sent.offset())) {
+                tally.transactionUs.merge(sent.transaction(), sent.doneUs(), Math::min);
             }
             if (Client.ownerOf(sent.id()).role() == Role.DIRECT_PRODUCER
                     || sent.doneUs() > nextFlipUs
@@ -73,7 +79,7 @@ final class FlipTimes implements Check {
             }
             if (sent.doneUs() > flip.startUs()) {
                 // An idle partition's last write may be long before the probes began.
-                tally.gapUs.accumulate(sent.doneUs() - Math.max(previousUs, flip.startUs() - PROBE_PERIOD_US));
+                tally.gapUs.accumulate(sent.doneUs() - Math.max(previousUs, flip.startUs() - probeUs));
                 if ((kept || sent.sentUs() > flip.endUs()) && Excuses.pastCut(flip, partition.number, sent.offset())) {
                     tally.firstWriteUs.put(partition.number, sent.doneUs());
                     tally.firstWriter.put(partition.number, Client.ownerOf(sent.id()));
@@ -137,6 +143,17 @@ final class FlipTimes implements Check {
                 .orElse(0);
     }
 
+    /** When each transactional producer had written to the new writer and ended that transaction, less the time that it held it open between. */
+    private Map<Client, Long> acrossUs(Tally tally) {
+        return evidence.general(Ended.class)
+                .filter(end -> end.outcome() == Outcome.COMMITTED || end.outcome() == Outcome.ABORTED)
+                .filter(end -> tally.transactionUs.containsKey(end.transaction()))
+                .collect(Collectors.toMap(
+                        end -> Client.ownerOf(end.transaction()),
+                        end -> end.doneUs() - Math.max(0, end.endingUs() - tally.transactionUs.getOrDefault(end.transaction(), 0L)),
+                        Math::min));
+    }
+
     private void requireCommits(Flip flip) {
         Set<Client> committed = firstCommitsUs(flip).keySet();
         IntStream.range(0, evidence.layout().profile().openTransactions())
@@ -159,6 +176,7 @@ final class FlipTimes implements Check {
                 tally.firstWriteUs,
                 partition -> layout.name(partition) + " from " + tally.firstWriter.get(partition));
         Last read = last(flip, tally.firstReadUs, Client::withStyle);
+        Last transaction = last(flip, acrossUs(tally), Client::withStyle);
         long untilUs = Math.min(flip.startUs() + MINUTE_US, evidence.excuses().nextFlipUs(flip));
         var busiest = evidence
                 .general(Refreshed.class)
@@ -171,9 +189,10 @@ final class FlipTimes implements Check {
                 flip.step().toString(),
                 flip.to().toString(),
                 Clock.seconds(flip.endUs() - flip.startUs()),
-                Math.max(write.seconds(), read.seconds()),
+                Math.max(Math.max(write.seconds(), read.seconds()), transaction.seconds()),
                 write,
                 read,
+                transaction,
                 last(flip, firstCommitsUs(flip), Client::withStyle),
                 Clock.seconds(longestCommitUs(flip)),
                 Clock.seconds(tally.gapUs.get()),

@@ -5,10 +5,8 @@ import io.twinlog.lab.drill.record.Clock;
 import java.util.Arrays;
 import java.util.Map;
 
-/** A long-lived stock producer that writes to each of its partitions twice a second around flips. */
+/** A long-lived stock producer that writes to each of its partitions around flips. */
 final class Prober extends Worker {
-    private static final long PERIOD_US = Clock.SECOND_US / 2;
-
     /** Between flips it writes once in a while, so that Kafka's client keeps its metadata. */
     private static final long IDLE_PERIOD_US = 120 * Clock.SECOND_US;
 
@@ -27,7 +25,7 @@ final class Prober extends Worker {
             awaitMetadata(producer, Arrays.stream(topics));
             ready = true;
             long lastUs = 0;
-            for (long dueUs = Clock.nowUs(); stage.producing; dueUs += PERIOD_US) {
+            for (long dueUs = Clock.nowUs(); stage.producing; dueUs += stage.layout.profile().probeMs() * 1_000L) {
                 Clock.sleepUntil(dueUs);
                 if (stage.probing || dueUs - lastUs > IDLE_PERIOD_US) {
                     long sentUs = dueUs;

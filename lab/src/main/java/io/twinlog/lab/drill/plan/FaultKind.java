@@ -22,11 +22,12 @@ public enum FaultKind {
     CUT_LINE,
     SLOW_LINE,
     FLAP_LINE,
-    JUMP_CLOCK;
+    JUMP_CLOCK,
+    POWER_LOSS_BROKER;
 
     /** Kafka itself survives these only while every other replica is in sync. */
     public boolean losesData() {
-        return this == WIPE_BROKER || this == OLD_DISK;
+        return this == WIPE_BROKER || this == OLD_DISK || this == POWER_LOSS_BROKER;
     }
 
     @Override

@@ -30,6 +30,7 @@ public record Profile(
         int stockGroups,
         int openTransactions,
         int transactionMs,
+        int probeMs,
         int loadProcesses,
         int rateMbS,
         int recordsPerS,
@@ -58,8 +59,8 @@ public record Profile(
                 stockProducers <= producers && stockGroups <= groups,
                 "stock_producers and stock_groups cannot exceed producers and groups");
         require(
-                producers > 0 && loadProcesses > 0 && recordsPerS > 0 && steadyS > 0,
-                "producers, load_processes, records_per_s and steady_s must be above 0");
+                producers > 0 && loadProcesses > 0 && recordsPerS > 0 && steadyS > 0 && probeMs > 0,
+                "producers, load_processes, records_per_s, probe_ms and steady_s must be above 0");
         long meanBytes = rateMbS * 1_000_000L / recordsPerS;
         require(
                 meanBytes >= 200 && meanBytes <= 40_000,

@@ -7,6 +7,10 @@ public enum Step {
     SWITCHOVER,
     /** Kills every node of the writer, then fails over. */
     FAILOVER,
+    /** Kills them, and fails over once their lease has run out, as it has for any operator. */
+    FAILOVER_LATE,
+    /** Kills them, and each of their logs loses its own unsynced tail. */
+    FAILOVER_POWER_LOSS,
     /** Freezes every node of the writer, so that its sockets stay open and say nothing. */
     FAILOVER_SILENT,
     /** Cuts the writer off from the other sites, while clients still reach it. */

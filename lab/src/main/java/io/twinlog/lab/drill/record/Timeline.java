@@ -66,13 +66,19 @@ public record Timeline(
      *
      * @param electedUs when the writer elected uncleanly, or zero
      * @param tears by partition, what that election discarded; null if the brokers' disks were out of reach
+     * @param lostFrom by partition, the first offset that a region's loss of power took from some replica's disk
      */
     public record Fault(
             String what,
             long startUs,
             long endUs,
             long electedUs,
-            @Nullable Map<Integer, Tear> tears) {
+            @Nullable Map<Integer, Tear> tears,
+            @Nullable Map<Integer, Long> lostFrom) {
+        public Fault(String what, long startUs, long endUs, long electedUs, @Nullable Map<Integer, Tear> tears) {
+            this(what, startUs, endUs, electedUs, tears, null);
+        }
+
         public Fault(String what, long startUs, long endUs, long electedUs) {
             this(what, startUs, endUs, electedUs, null);
         }

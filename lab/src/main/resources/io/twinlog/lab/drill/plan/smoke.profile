@@ -15,6 +15,7 @@ groups = 20
 stock_groups = 20
 open_transactions = 10
 transaction_ms = 200
+probe_ms = 500
 load_processes = 1
 rate_mb_s = 5
 records_per_s = 2,500

@@ -240,6 +240,16 @@ class CheckerTest {
     }
 
     @Test
+    void p6ExcusesOnlyWhatALossOfPowerTookFromTheDisks() throws IOException {
+        story.suffixes.remove(PLAIN);
+        story.forgetReads(PLAIN, CUT, reader -> reader.role() == Role.QUARANTINE);
+        story.faults.add(new Fault("cut the power", us(39.9), us(40), 0, null, Map.of(PLAIN, CUT + 1L)));
+        assertBroken(Rule.SUFFIX_REPORTED, Client.describe(story.lost(PLAIN).id()));
+        story.faults.add(new Fault("cut the power", us(39.9), us(40), 0, null, Map.of(PLAIN, (long) CUT)));
+        story.assertPasses();
+    }
+
+    @Test
     void p6CatchesALostRecordThatIsNotInQuarantine() throws IOException {
         story.forgetReads(PLAIN, CUT, reader -> reader.role() == Role.QUARANTINE);
         assertBroken(Rule.SUFFIX_QUARANTINED, "not in the export of east");

@@ -37,7 +37,7 @@ class ProfilesTest {
         assertThat(LongStream.range(0, 20)
                         .mapToObj(seed -> Profiles.load("chaos", seed).steps())
                         .distinct())
-                .hasSize(4);
+                .hasSize(6);
         assertThat(Profiles.load("fifty-flips").steps())
                 .filteredOn(step -> step != Step.REJOIN)
                 .hasSize(50);

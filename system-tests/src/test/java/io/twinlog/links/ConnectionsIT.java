@@ -1,0 +1,132 @@
+package io.twinlog.links;
+
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.lab.sandbox.User;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A secured link that was given one address of the writer, whose brokers end each login after two seconds. */
+@Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConnectionsIT {
+    private static final TopicPartition PAYMENTS = new TopicPartition("payments", 0);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path dir;
+
+    private static Sandbox sandbox;
+    private static Node bootstrap;
+
+    @BeforeAll
+    static void link() throws Exception {
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions()
+                        .secured()
+                        .withoutLink()
+                        .rttMs(60)
+                        .setting("listener.name.peer.connections.max.reauth.ms", "2000"));
+        bootstrap = sandbox.east().brokers().get(0);
+        sandbox.twinlog(
+                EAST,
+                "link",
+                "create",
+                "--link=" + Sandbox.LINK,
+                "--writer=" + sandbox.east().peer().split(",")[0],
+                "--standby=" + sandbox.west().peer(),
+                "--witness=" + sandbox.east().witnessUrl(),
+                "--standby-witness=" + sandbox.west().witnessUrl(),
+                "--exclude-principals=%s|%s".formatted(User.OPERATOR.login(), User.MONITOR.login()));
+        try (Admin admin = Admin.create(sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()))) {
+            admin.createTopics(List.of(new NewTopic(PAYMENTS.topic(), 1, (short) 3)))
+                    .all()
+                    .get();
+        }
+        sandbox.awaitPromotable(WEST);
+    }
+
+    @AfterAll
+    static void stop() {
+        sandbox.down();
+    }
+
+    @Test
+    @Order(1)
+    void answersThatArriveDuringALoginDoNotStallTheMirror() throws Exception {
+        try (KafkaProducer<String, String> producer = producer();
+                Admin standby = standby()) {
+            awaitCopied(standby, write(producer), Duration.ofMinutes(1));
+            for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30); endNanos - System.nanoTime() > 0; ) {
+                // A stalled feed gives up after ten seconds.
+                awaitCopied(standby, write(producer), Duration.ofSeconds(8));
+            }
+        }
+    }
+
+    @Test
+    @Order(2)
+    void aRestartedStandbyFindsTheWriterWhoseBootstrapBrokerIsGone() throws Exception {
+        sandbox.stop(bootstrap.name());
+        sandbox.kill(WEST);
+        sandbox.start(WEST);
+
+        try (KafkaProducer<String, String> producer = producer();
+                Admin standby = standby()) {
+            awaitCopied(standby, write(producer), Duration.ofMinutes(1));
+        }
+    }
+
+    private static long write(KafkaProducer<String, String> producer) throws Exception {
+        return producer.send(new ProducerRecord<>(PAYMENTS.topic(), "debit"))
+                .get()
+                .offset();
+    }
+
+    private static void awaitCopied(Admin standby, long offset, Duration limit) {
+        await().atMost(limit)
+                .pollInterval(Duration.ofMillis(20))
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(standby.listOffsets(Map.of(PAYMENTS, OffsetSpec.latest()))
+                                .partitionResult(PAYMENTS)
+                                .get()
+                                .offset())
+                        .isGreaterThan(offset));
+    }
+
+    private static KafkaProducer<String, String> producer() {
+        return new KafkaProducer<>(
+                sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()),
+                new StringSerializer(),
+                new StringSerializer());
+    }
+
+    private static Admin standby() {
+        return Admin.create(sandbox.clientSettings(User.OPERATOR, sandbox.west().direct()));
+    }
+}
