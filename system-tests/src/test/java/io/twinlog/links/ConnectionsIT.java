@@ -63,7 +63,8 @@ class ConnectionsIT {
                 "--witness=" + sandbox.east().witnessUrl(),
                 "--standby-witness=" + sandbox.west().witnessUrl(),
                 "--exclude-principals=%s|%s".formatted(User.OPERATOR.login(), User.MONITOR.login()));
-        try (Admin admin = Admin.create(sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()))) {
+        try (Admin admin = Admin.create(
+                sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()))) {
             admin.createTopics(List.of(new NewTopic(PAYMENTS.topic(), 1, (short) 3)))
                     .all()
                     .get();

@@ -1,6 +1,5 @@
 package io.twinlog.lab.drill;
 
-import java.util.HashMap;
 import io.twinlog.lab.drill.check.ReplicaLog;
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Topics;
@@ -13,6 +12,7 @@ import io.twinlog.lab.drill.record.Timeline.Tear;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

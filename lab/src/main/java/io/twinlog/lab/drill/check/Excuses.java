@@ -2,7 +2,6 @@ package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 
-import java.util.Objects;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
@@ -13,6 +12,7 @@ import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 

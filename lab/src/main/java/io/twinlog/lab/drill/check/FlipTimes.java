@@ -69,7 +69,10 @@ final class FlipTimes implements Check {
                     && partition.cutOff(sent).filter(flip::equals).isPresent()) {
                 tally.lost.increment();
             }
-            if (kept && sent.transaction() != 0 && sent.doneUs() < nextFlipUs && Excuses.pastCut(flip, partition.number, sent.offset())) {
+            if (kept
+                    && sent.transaction() != 0
+                    && sent.doneUs() < nextFlipUs
+                    && Excuses.pastCut(flip, partition.number, sent.offset())) {
                 tally.transactionUs.merge(sent.transaction(), sent.doneUs(), Math::min);
             }
             if (Client.ownerOf(sent.id()).role() == Role.DIRECT_PRODUCER
@@ -150,7 +153,8 @@ final class FlipTimes implements Check {
                 .filter(end -> tally.transactionUs.containsKey(end.transaction()))
                 .collect(Collectors.toMap(
                         end -> Client.ownerOf(end.transaction()),
-                        end -> end.doneUs() - Math.max(0, end.endingUs() - tally.transactionUs.getOrDefault(end.transaction(), 0L)),
+                        end -> end.doneUs()
+                                - Math.max(0, end.endingUs() - tally.transactionUs.getOrDefault(end.transaction(), 0L)),
                         Math::min));
     }
 

@@ -25,7 +25,9 @@ final class Prober extends Worker {
             awaitMetadata(producer, Arrays.stream(topics));
             ready = true;
             long lastUs = 0;
-            for (long dueUs = Clock.nowUs(); stage.producing; dueUs += stage.layout.profile().probeMs() * 1_000L) {
+            for (long dueUs = Clock.nowUs();
+                    stage.producing;
+                    dueUs += stage.layout.profile().probeMs() * 1_000L) {
                 Clock.sleepUntil(dueUs);
                 if (stage.probing || dueUs - lastUs > IDLE_PERIOD_US) {
                     long sentUs = dueUs;
