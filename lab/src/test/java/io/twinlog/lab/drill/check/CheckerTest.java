@@ -52,8 +52,9 @@ class CheckerTest {
         Verdict verdict = story.check();
 
         assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.figures()).containsEntry("failover_s", 6.51).containsEntry("rejoin_s", 5.0);
+        assertThat(verdict.figures()).containsEntry("failover_s", 11.0).containsEntry("rejoin_s", 5.0);
         assertThat(verdict.flips().get(0).recordsLost()).isEqualTo(6);
+        assertThat(verdict.flips().get(0).lastWrite().seconds()).isEqualTo(6.51);
         assertThat(verdict.flips().get(0).writeGapS()).isEqualTo(6.51);
     }
 

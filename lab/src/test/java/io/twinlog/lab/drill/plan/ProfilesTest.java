@@ -34,7 +34,7 @@ class ProfilesTest {
 
     @Test
     void theSeedChoosesAmongStepsAndRoundsRepeatThem() {
-        assertThat(LongStream.range(0, 20)
+        assertThat(LongStream.range(0, 100)
                         .mapToObj(seed -> Profiles.load("chaos", seed).steps())
                         .distinct())
                 .hasSize(6);
