@@ -1,0 +1,50 @@
+package io.twinlog.core.mirror;
+
+/**
+ * How often a feed asks, and how many of its requests are under way. An answer costs both clusters work for each
+ * partition in it, so heavy traffic is gathered for a whole interval. Light traffic would gain little by waiting.
+ */
+public final class Pace {
+    /** So many bytes take about as long as one more partition. */
+    private static final int BYTES_A_PARTITION = 32 << 10;
+
+    private static final int LIGHT = 12;
+    private static final int MODERATE = 32;
+    private static final double SMOOTHING = 0.1;
+    private static final int MOST_IN_FLIGHT = 32;
+    private static final int MOST_IN_FLIGHT_FOR_BACKLOG = 8;
+
+    private final long intervalNanos;
+    private double load = MODERATE + 1;
+    private boolean backlog;
+
+    public Pace(long intervalNanos) {
+        this.intervalNanos = intervalNanos;
+    }
+
+    /** @param leftBehind whether the answer had no room for all that the source has */
+    public void answered(int partitions, int bytes, boolean leftBehind) {
+        backlog = leftBehind;
+        load += SMOOTHING * (partitions + (double) bytes / BYTES_A_PARTITION - load);
+    }
+
+    /** The requests in one interval, which share its bytes. */
+    public int requests() {
+        return backlog || load > MODERATE ? 1 : load > LIGHT ? 2 : 4;
+    }
+
+    /** All feeds keep one beat, so that their answers come together and followers fetch them at once. */
+    public long dueAfter(long sentNanos) {
+        return backlog ? sentNanos : (Math.floorDiv(sentNanos, beatNanos()) + 1) * beatNanos();
+    }
+
+    /** As many as fill the round trip. */
+    public int inFlight(long roundTripNanos) {
+        long filling = 1 + (roundTripNanos + beatNanos() / 2) / beatNanos();
+        return (int) Math.min(filling, backlog ? MOST_IN_FLIGHT_FOR_BACKLOG : MOST_IN_FLIGHT);
+    }
+
+    private long beatNanos() {
+        return intervalNanos / requests();
+    }
+}

@@ -1,0 +1,41 @@
+package io.twinlog.core.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private static final long MS = 1_000_000;
+
+    private final Pace pace = new Pace(20 * MS);
+
+    @Test
+    void lightTrafficIsAskedForMoreOftenAndStillFillsTheRoundTrip() {
+        answer(3, 1_000, false);
+        assertThat(pace.dueAfter(41 * MS)).isEqualTo(45 * MS);
+        assertThat(pace.inFlight(60 * MS)).isEqualTo(13);
+    }
+
+    @Test
+    void manyPartitionsOrManyBytesWaitForTheWholeInterval() {
+        answer(120, 1_000, false);
+        assertThat(pace.dueAfter(41 * MS)).isEqualTo(60 * MS);
+        answer(1, 2 << 20, false);
+        assertThat(pace.dueAfter(41 * MS)).isEqualTo(60 * MS);
+        assertThat(pace.inFlight(300 * MS)).isEqualTo(16);
+    }
+
+    @Test
+    void aBacklogNeverWaitsAndHasFewLargeRequests() {
+        answer(1, 1_000, true);
+        assertThat(pace.dueAfter(41 * MS)).isEqualTo(41 * MS);
+        assertThat(pace.requests()).isEqualTo(1);
+        assertThat(pace.inFlight(300 * MS)).isEqualTo(8);
+    }
+
+    private void answer(int partitions, int bytes, boolean leftBehind) {
+        for (int i = 0; i < 100; i++) {
+            pace.answered(partitions, bytes, leftBehind);
+        }
+    }
+}
