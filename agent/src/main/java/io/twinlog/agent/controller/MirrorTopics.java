@@ -37,10 +37,12 @@ final class MirrorTopics {
 
     private final MetadataLog log;
     private final TwinlogQuorum quorum;
+    private final Policies policies;
 
     MirrorTopics(MetadataLog log) {
         this.log = log;
         this.quorum = log.quorum();
+        this.policies = new Policies(quorum);
     }
 
     Map<String, String> apply(ControllerCalls.MirrorTopics call, Batch batch) {
@@ -122,7 +124,7 @@ final class MirrorTopics {
                 new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);
         settings.forEach((key, value) ->
                 request.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
-        return quorum.planTopic(request);
+        return policies.without(() -> quorum.planTopic(request));
     }
 
     private List<ApiMessageAndVersion> reconfigure(TopicSpec topic) {
@@ -132,7 +134,7 @@ final class MirrorTopics {
                 .filter(key -> !TopicSettings.isLocal(key))
                 .forEach(key -> changes.put(key, Map.entry(AlterConfigOp.OpType.DELETE, "")));
         topic.settings().forEach((key, value) -> changes.put(key, Map.entry(AlterConfigOp.OpType.SET, value)));
-        return quorum.planSettings(resource, changes);
+        return policies.without(() -> quorum.planSettings(resource, changes));
     }
 
     Map<String, String> drop(ControllerCalls.DropTopics call, Batch batch) {

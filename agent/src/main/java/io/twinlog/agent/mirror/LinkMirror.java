@@ -50,6 +50,7 @@ final class LinkMirror {
     private final Throttle throttle = new Throttle();
     private final Feeds feeds = new Feeds(this, throttle);
     private final SyncClock clock = new SyncClock("mirror", System::nanoTime);
+    private final FirstCopies firstCopies = new FirstCopies();
     private final LongAdder fetchedBytes = new LongAdder();
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
     private final AtomicBoolean bumping = new AtomicBoolean();
@@ -159,6 +160,7 @@ final class LinkMirror {
                 claimed.add(copy);
             }
         }
+        firstCopies.sample(link, copies.values(), now);
         boolean calm = feeds.steer(fetching, now) && fetching.size() == copies.size() && unheard.isEmpty();
         if (!claimed.isEmpty()) {
             aligner.align(link, claimed);
@@ -256,7 +258,12 @@ final class LinkMirror {
         fetchedBytes.add(bytes);
         if (backlog) {
             throttle.spend(bytes, System.nanoTime());
+            firstCopies.fetched(bytes);
         }
+    }
+
+    FirstCopies firstCopies() {
+        return firstCopies;
     }
 
     long fetchedBytes() {

@@ -48,6 +48,7 @@ final class MirrorHealth {
             }
         }
         report.figures().put("mirrored_bytes", mirror.fetchedBytes());
+        report.figures().putAll(mirror.firstCopies().figures());
         report.figures().put("mirror_connections", (long) mirror.feeds().count());
         report.figures().put("held_backlogs", (long) mirror.feeds().parked());
         report.figures().put("shadow_lag_records", shadowLag);

@@ -75,6 +75,7 @@ final class SourceLogs {
         RequestContext context = caller.context();
         if (context != null) {
             peerListeners.add(context.listenerName.value());
+            PeerQuotas.exempt(context.principal());
         }
         ToLongFunction<UnifiedLog> cleanedBelow =
                 broker.service(Mirror.class).reach.now(broker);

@@ -68,6 +68,7 @@ final class Tap {
                 } else if (FetchResponse.isDivergingEpoch(answer)) {
                     release(null);
                 } else if (FetchResponse.isPreferredReplica(answer)) {
+                    // Only a writer of release 0.2 or earlier asks its selector.
                     release(Copy.Trouble.fault(
                             "the writer's replica selector sends a reader without a rack to a follower"));
                 } else if (append((MemoryRecords) FetchResponse.recordsOrFail(answer))) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import org.apache.kafka.common.record.internal.FileRecords;
 import io.twinlog.core.call.Quarantined.Piece;
 import io.twinlog.core.store.Packet;
 import java.io.IOException;
@@ -36,6 +37,9 @@ final class Attempt {
     private final Semaphore memory;
     private long next;
 
+    /** How much of the batch at {@link #next} is stored. */
+    private int stored;
+
     Attempt(String id, OwnTopic pieces, Semaphore memory, int storePartition, long start) {
         this.id = id;
         this.pieces = pieces;
@@ -47,8 +51,19 @@ final class Attempt {
     /** Blocks until every batch below an offset is replicated. */
     synchronized void copy(UnifiedLog log, long end) {
         for (long from; (from = Math.max(next, log.logStartOffset())) < end; ) {
+            if (stored > 0 && from > next) {
+                // Retention has taken a batch of which the start is stored.
+                offsets.subList(offsets.size() - stored / PIECE_BYTES, offsets.size()).clear();
+                stored = 0;
+            }
+            next = from;
             try {
-                int room = Math.min(slice(log, from).sizeInBytes(), MEMORY_BYTES);
+                Records ahead = slice(log, from);
+                if (pieces.takesParts() && ahead.sizeInBytes() > PIECE_BYTES && ahead instanceof FileRecords batch) {
+                    copyLarge(log, batch, end);
+                    continue;
+                }
+                int room = Math.min(ahead.sizeInBytes(), MEMORY_BYTES);
                 memory.acquireUninterruptibly(room);
                 try {
                     // The log may have changed during the wait, so it is looked at anew.
@@ -62,6 +77,43 @@ final class Attempt {
         }
     }
 
+    /** A read is larger than a piece only if its one batch is. That is stored a piece at a time, and never held whole. */
+    private void copyLarge(UnifiedLog log, FileRecords file, long end) throws IOException {
+        RecordBatch batch = file.batchIterator().next();
+        int size = batch.baseOffset() < end ? batch.sizeInBytes() : 0;
+        long count = size > 0 ? count(batch) : 0;
+        long after = batch.nextOffset();
+        while (stored < size) {
+            int room = Math.min(PIECE_BYTES, size - stored);
+            memory.acquireUninterruptibly(room);
+            try {
+                ByteBuffer part = ByteBuffer.allocate(room);
+                file.readInto(part, stored);
+                if (part.limit() < room) {
+                    throw new IllegalStateException(log.topicPartition() + " was truncated while it was saved");
+                }
+                store(log, part.array());
+            } finally {
+                memory.release(room);
+            }
+            stored += room;
+        }
+        stored = 0;
+        records += count;
+        bytes += size;
+        next = after;
+    }
+
+    private void store(UnifiedLog log, byte[] part) {
+        Piece piece = new Piece(id, log.topicPartition().topic(), part);
+        offsets.add(pieces.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), Packet.write(piece))));
+    }
+
+    /** Batches from before Kafka 0.11 do not say. */
+    private static int count(RecordBatch batch) {
+        return batch.isControlBatch() ? 0 : Objects.requireNonNullElse(batch.countOrNull(), 1);
+    }
+
     private void copyPiece(UnifiedLog log, byte[] read, long end) {
         int size = 0;
         long count = 0;
@@ -70,15 +122,12 @@ final class Attempt {
                 MemoryRecords.readableRecords(ByteBuffer.wrap(read)).batches()) {
             if (batch.baseOffset() < end) {
                 size += batch.sizeInBytes();
-                // Batches from before Kafka 0.11 do not say.
-                count += batch.isControlBatch() ? 0 : Objects.requireNonNullElse(batch.countOrNull(), 1);
+                count += count(batch);
                 after = batch.nextOffset();
             }
         }
         if (size > 0) {
-            Piece piece = new Piece(id, log.topicPartition().topic(), Arrays.copyOf(read, size));
-            offsets.add(
-                    pieces.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), Packet.write(piece))));
+            store(log, Arrays.copyOf(read, size));
         }
         records += count;
         bytes += size;

@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.core.call.Address;
@@ -37,6 +38,11 @@ final class OwnTopic {
 
     int partitions() {
         return partitions;
+    }
+
+    /** Whether a piece may end inside a batch, which earlier releases do not expect. */
+    boolean takesParts() {
+        return broker.view().protocol() >= ProtocolVersion.THIRD;
     }
 
     boolean exists() {

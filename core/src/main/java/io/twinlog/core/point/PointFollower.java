@@ -73,6 +73,9 @@ public final class PointFollower {
     private final AgeGauge gauge;
     private final RoundSchedule schedule;
     private final CompletableFuture<Done> firstPoint = new CompletableFuture<>();
+    /** Whether the standby was whole before, and rejoins only because the link's topics have changed. */
+    private final boolean widened;
+
     private PointKeeper keeper;
     private boolean hasBase;
     /** Whether the writer's rounds say what the finder needs. */
@@ -89,6 +92,8 @@ public final class PointFollower {
         this.standby = standby;
         long now = standby.loop().nanos();
         boolean resume = standby.stored().generation() == generation;
+        Link link = standby.link();
+        this.widened = resume && link != null && link.state().order() == null;
         this.gauge = new AgeGauge(standby);
         this.finder = new PointFinder(standby, gauge);
         this.schedule = new RoundSchedule(standby, finder, gauge);
@@ -108,11 +113,12 @@ public final class PointFollower {
         gauge.run();
     }
 
-    /** Completes once a point of this generation is stored, and fails if a topic has yet to join it. */
+    /** Completes once a point of this generation is stored, and fails if a topic has yet to join it. Topics that
+     * were added to a whole standby join later, so that they hold up no other. */
     public CompletableFuture<Done> firstPoint() {
         return firstPoint.thenApply(stored -> {
             Set<PartitionId> unmarked = unmarked();
-            if (!unmarked.isEmpty()) {
+            if (!unmarked.isEmpty() && !widened) {
                 throw new NoAnswer(describe(unmarked) + " must catch up to join the recovery point");
             }
             return stored;

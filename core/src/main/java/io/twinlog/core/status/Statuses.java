@@ -1,5 +1,6 @@
 package io.twinlog.core.status;
 
+import io.twinlog.core.mirror.FirstCopy;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
@@ -41,6 +42,7 @@ public final class Statuses {
                     "Run 'twinlog link resume'."));
         }
         problems.addAll(found.problems());
+        FirstCopy.problem(found.figures()).ifPresent(problems::add);
         // While the other cluster is silent every sync fails, and the protocol has said why.
         if (peerState != null) {
             found.syncs().stream()
