@@ -1,0 +1,131 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.records.KeptTopics;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.DeletedTopics;
+import io.twinlog.core.call.DeletedTopics.Kept;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.sync.Digest;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.Successors;
+import io.twinlog.core.sync.TopicSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.image.TopicImage;
+
+/** On the standby's driver: takes the copies of deleted topics out of their link, under names of Twinlog's own. */
+final class DeletedCopies {
+    private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Nothing in a kept copy expires or is compacted. */
+    private static final Map<String, String> FROZEN = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE,
+            TopicConfig.RETENTION_MS_CONFIG, "-1",
+            TopicConfig.RETENTION_BYTES_CONFIG, "-1",
+            TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+    private final KeptTopics notes;
+
+    DeletedCopies(Broker broker, LocalMetadata metadata, KeptTopics notes) {
+        this.broker = broker;
+        this.metadata = metadata;
+        this.notes = notes;
+    }
+
+    /** Blocks. A copy that is known to be empty is dropped. One that the controller refuses stays where it is. */
+    void setAside(Link link, List<TopicSpec> copies) {
+        Steps.Reconciled contents = look(link, copies);
+        Map<String, List<Suffix>> ranges = contents.suffixes().stream().collect(Collectors.groupingBy(Suffix::topic));
+        List<UUID> empty = new ArrayList<>();
+        List<Kept> kept = new ArrayList<>();
+        long now = System.currentTimeMillis();
+        for (TopicSpec copy : copies) {
+            List<Suffix> held = ranges.getOrDefault(copy.name(), List.of());
+            if (held.isEmpty() && contents.done().containsAll(Orphans.partitions(List.of(copy)))) {
+                empty.add(copy.id());
+            } else {
+                successor(metadata, copy.id())
+                        .ifPresent(id -> kept.add(
+                                new Kept(id, link.name(), copy.name(), copy.id(), now, copy.settings(), held, null)));
+            }
+        }
+        if (!empty.isEmpty()) {
+            metadata.change(new ControllerCalls.DropTopics(link.at(), empty));
+        }
+        if (!kept.isEmpty()) {
+            notes.put(kept);
+            record(link, kept, now);
+            rename(link, kept);
+        }
+    }
+
+    static Optional<UUID> successor(LocalMetadata metadata, UUID topic) {
+        return Successors.of(topic).stream()
+                .filter(id -> metadata.topic(id).isEmpty())
+                .findFirst();
+    }
+
+    /** A broker that is silent holds up nothing: its partitions count as not empty. */
+    private Steps.Reconciled look(Link link, List<TopicSpec> copies) {
+        var call = new Orphans.QuarantinePartitions(link.at(), Orphans.partitions(copies), true);
+        Set<PartitionId> seen = new HashSet<>();
+        List<Suffix> ranges = new ArrayList<>();
+        Futures.await(Futures.all(broker.liveBrokers().stream()
+                        .map(id -> broker.network()
+                                .call(new Address.Broker(id), call, LOOK_TIMEOUT)
+                                .exceptionally(failure -> new Steps.Reconciled(Set.of(), List.of())))
+                        .toList()))
+                .forEach(answer -> {
+                    seen.addAll(answer.done());
+                    ranges.addAll(answer.suffixes());
+                });
+        return new Steps.Reconciled(seen, ranges);
+    }
+
+    private void record(Link link, List<Kept> kept, long nowMs) {
+        String id = "deletion/" + Digest.of(kept.stream().map(Kept::id).toList().toString());
+        String summary = "The writer deleted " + Names.some(kept.stream().map(Kept::topic).toList())
+                + "; this cluster has set its copy aside, and 'twinlog link deleted-topics' says until when.";
+        List<Suffix> ranges = kept.stream().flatMap(each -> each.ranges().stream()).toList();
+        Futures.await(broker.service(History.class)
+                .record(new Event(id, nowMs, link.name(), link.generation(), "deletion", summary, ranges, null)));
+    }
+
+    private void rename(Link link, List<Kept> kept) {
+        List<Kept> left = new ArrayList<>(kept);
+        while (!left.isEmpty()) {
+            List<ControllerCalls.Rename> renames = left.stream()
+                    .map(each -> new ControllerCalls.Rename(
+                            each.topicId(), each.id(), DeletedTopics.PREFIX + LinkView.kafkaId(each.id()), FROZEN))
+                    .toList();
+            Map<String, String> refused = metadata.change(new ControllerCalls.SetTopicsAside(link.at(), renames))
+                    .refused();
+            if (!left.removeIf(each -> metadata.topic(each.topicId())
+                    .map(TopicImage::name)
+                    .map(refused::containsKey)
+                    .orElse(true))) {
+                throw new NoAnswer("the controller did not set " + left.get(0).topic() + " aside");
+            }
+        }
+    }
+}

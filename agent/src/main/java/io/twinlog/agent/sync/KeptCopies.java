@@ -1,0 +1,247 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.groups.DeletedOffsets;
+import io.twinlog.agent.mirror.Renames;
+import io.twinlog.agent.records.KeptTopics;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.DeletedTopics;
+import io.twinlog.core.call.DeletedTopics.GroupOffset;
+import io.twinlog.core.call.DeletedTopics.Kept;
+import io.twinlog.core.call.DeletedTopics.Summary;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.sync.Names;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.image.TopicImage;
+
+/** On the driver: lists, restores and ends the copies that {@link DeletedCopies} set aside, whatever the links' roles. */
+final class KeptCopies {
+    static final Duration TIDY_PAUSE = Duration.ofSeconds(2);
+
+    /** The last commits may still be on their way to the shadow when the deletion is noticed. */
+    private static final long SHADOW_DELAY_MS = 2_000;
+
+    /** A note is stored before its topic is renamed. */
+    private static final long UNCLAIMED_MS = 60_000;
+
+    private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(10);
+    private static final long ABORT_POLL_MS = 50;
+
+    private final Broker broker;
+    private final LocalMetadata metadata;
+    private final KeptTopics notes;
+
+    KeptCopies(Broker broker, LocalMetadata metadata, KeptTopics notes) {
+        this.broker = broker;
+        this.metadata = metadata;
+        this.notes = notes;
+        broker.calls()
+                .serveOnDriver(
+                        DeletedTopics.ListDeletedTopics.class,
+                        Access.READ,
+                        (call, caller) -> new DeletedTopics.Summaries(
+                                present().stream().map(KeptCopies::summary).toList()));
+        broker.calls().serveOnDriver(DeletedTopics.RestoreTopic.class, Access.OPERATE, this::restore);
+    }
+
+    private List<Kept> present() {
+        return notes.all().stream()
+                .filter(kept -> metadata.topic(kept.id()).isPresent())
+                .toList();
+    }
+
+    private static Summary summary(Kept kept) {
+        return new Summary(
+                LinkView.kafkaId(kept.topicId()).toString(),
+                kept.link(),
+                kept.topic(),
+                kept.deletedMs(),
+                expiresMs(kept, Agent.settings().deletedTopicsRetention()),
+                kept.ranges().stream()
+                        .mapToLong(range -> range.suffixEnd() - range.suffixStart())
+                        .sum(),
+                Objects.requireNonNullElse(kept.offsets(), List.<GroupOffset>of()).stream()
+                        .map(GroupOffset::group)
+                        .distinct()
+                        .count());
+    }
+
+    private static long expiresMs(Kept kept, Duration retention) {
+        return kept.deletedMs() + retention.toMillis();
+    }
+
+    /** Collects the offsets of new copies, and ends the old ones. */
+    synchronized void tidy() {
+        if (!broker.isDriver()
+                || metadata.seen().image().topics().topicsByName().keySet().stream()
+                        .noneMatch(name -> name.startsWith(DeletedTopics.PREFIX))) {
+            return;
+        }
+        long now = System.currentTimeMillis();
+        Duration retention = Agent.settings().deletedTopicsRetention();
+        notes.remove(notes.all().stream()
+                .filter(kept -> now - kept.deletedMs() > UNCLAIMED_MS && metadata.topic(kept.id()).isEmpty())
+                .toList());
+        drop(present().stream().filter(kept -> now > expiresMs(kept, retention)).toList(), "their time was up");
+        present().stream()
+                .filter(kept -> kept.offsets() == null && now - kept.deletedMs() > SHADOW_DELAY_MS)
+                .collect(Collectors.groupingBy(Kept::link))
+                .forEach(this::collectOffsets);
+    }
+
+    /** Returns whether any copy had that name. */
+    synchronized boolean dropNamed(String topic, Caller caller) {
+        List<Kept> named = present().stream().filter(kept -> kept.topic().equals(topic)).toList();
+        drop(named, caller.principal() + " accepted the deletion");
+        return !named.isEmpty();
+    }
+
+    private void drop(List<Kept> doomed, String reason) {
+        if (doomed.isEmpty()) {
+            return;
+        }
+        doomed.stream().collect(Collectors.groupingBy(Kept::link)).forEach((link, kept) -> record(
+                kept.get(0),
+                "deletion",
+                "Dropped the kept copies of " + Names.some(kept.stream().map(Kept::topic).toList()) + ", since " + reason + "."));
+        metadata.change(new ControllerCalls.DropKept(doomed.stream().map(Kept::id).toList()));
+        notes.remove(doomed.stream().filter(kept -> metadata.topic(kept.id()).isEmpty()).toList());
+    }
+
+    private void record(Kept kept, String kind, String summary) {
+        Link link = broker.view().link(kept.link());
+        Futures.await(broker.service(History.class)
+                .record(new Event(
+                        kind + "/" + kept.id(),
+                        System.currentTimeMillis(),
+                        kept.link(),
+                        link == null ? 0 : link.generation(),
+                        kind,
+                        summary,
+                        List.of(),
+                        null)));
+    }
+
+    /** Each leader of the shadow reads its own partitions, once for all these topics. */
+    private List<Kept> collectOffsets(String name, List<Kept> topics) {
+        Link link = broker.view().link(name);
+        TopicImage shadow =
+                link == null ? null : metadata.seen().image().topics().getTopic(Shadow.OFFSETS.topic(link.spec()));
+        List<CompletableFuture<DeletedOffsets.Collected>> answers = new ArrayList<>();
+        for (int index = 0; shadow != null && index < shadow.partitions().size(); index++) {
+            answers.add(broker.network()
+                    .call(leader(shadow, index), new DeletedOffsets.CollectOffsets(name, index, topics), SCAN_TIMEOUT));
+        }
+        List<DeletedOffsets.Collected> collected = Futures.await(Futures.all(answers));
+        List<Kept> whole = topics.stream()
+                .map(kept -> kept.with(collected.stream()
+                        .flatMap(answer -> answer.offsets().getOrDefault(kept.id(), List.of()).stream())
+                        .toList()))
+                .toList();
+        notes.put(whole);
+        return whole;
+    }
+
+    private static Address leader(TopicImage topic, int index) {
+        var partition = topic.partitions().get(index);
+        if (partition == null || !partition.hasLeader()) {
+            throw new NoAnswer(topic.name() + "-" + index + " has no leader");
+        }
+        return new Address.Broker(partition.leader);
+    }
+
+    private synchronized Summary restore(DeletedTopics.RestoreTopic call, Caller caller) throws InterruptedException {
+        metadata.current();
+        Kept chosen = choose(call);
+        UUID id = DeletedCopies.successor(metadata, chosen.id())
+                .orElseThrow(() -> new Refusal("That copy has been restored too often; delete one of those topics."));
+        var rename = new ControllerCalls.Rename(chosen.id(), id, call.name(), chosen.settings());
+        metadata.change(new ControllerCalls.RestoreKept(rename, true));
+        Kept kept = chosen.offsets() != null
+                ? chosen
+                : collectOffsets(chosen.link(), List.of(chosen)).get(0);
+        restoreOffsets(rename, Objects.requireNonNull(kept.offsets()), endTransactions(kept));
+        metadata.change(new ControllerCalls.RestoreKept(rename, false));
+        record(kept, "restore", caller.principal() + " restored the deleted " + kept.topic() + " as " + call.name() + ".");
+        notes.remove(List.of(kept));
+        return summary(kept);
+    }
+
+    private Kept choose(DeletedTopics.RestoreTopic call) {
+        List<Kept> matching = present().stream()
+                .filter(kept -> kept.topic().equals(call.topic()))
+                .filter(kept -> call.id() == null || summary(kept).id().equals(call.id()))
+                .toList();
+        if (matching.isEmpty()) {
+            throw new Refusal("This cluster keeps no such copy of " + call.topic()
+                    + "; 'twinlog link deleted-topics' lists those that it does.");
+        }
+        if (matching.stream().map(Kept::topicId).distinct().count() > 1) {
+            throw new Refusal("This cluster keeps " + matching.size() + " deleted topics named " + call.topic()
+                    + "; choose one from 'twinlog link deleted-topics' with --id.");
+        }
+        return matching.get(matching.size() - 1);
+    }
+
+    /** Returns each partition's end. */
+    private Map<Integer, Long> endTransactions(Kept kept) throws InterruptedException {
+        int partitions = metadata.topic(kept.id()).orElseThrow().partitions().size();
+        long deadline = System.nanoTime() + ABORT_TIMEOUT.toNanos();
+        Map<Integer, Long> ends = new HashMap<>();
+        while (true) {
+            for (var answer : metadata.askEveryBroker(new Renames.EndTransactions(kept.id()))) {
+                for (Suffix range : answer.suffixes()) {
+                    ends.put(range.partition(), range.suffixEnd());
+                }
+            }
+            if (ends.size() == partitions) {
+                return ends;
+            }
+            if (System.nanoTime() - deadline > 0) {
+                throw new Refusal((partitions - ends.size()) + " partitions of the copy have no leader with its "
+                        + "followers in step; start their brokers, and repeat the command.");
+            }
+            Thread.sleep(ABORT_POLL_MS);
+        }
+    }
+
+    /** A group may have read records that the copy never got. */
+    private void restoreOffsets(ControllerCalls.Rename rename, List<GroupOffset> offsets, Map<Integer, Long> ends) {
+        TopicImage log = metadata.seen().image().topics().getTopic(Shadow.OFFSETS.sourceTopic());
+        offsets.stream()
+                .filter(each -> ends.containsKey(each.partition()))
+                .map(each -> new GroupOffset(
+                        each.group(),
+                        each.coordinator(),
+                        each.partition(),
+                        Math.min(each.offset(), ends.getOrDefault(each.partition(), 0L)),
+                        each.metadata()))
+                .collect(Collectors.groupingBy(GroupOffset::coordinator))
+                .forEach((coordinator, own) -> broker.network()
+                        .await(
+                                leader(Objects.requireNonNull(log), coordinator),
+                                new DeletedOffsets.RestoreOffsets(coordinator, rename.name(), rename.to(), own),
+                                LocalMetadata.CALL_TIMEOUT));
+    }
+}

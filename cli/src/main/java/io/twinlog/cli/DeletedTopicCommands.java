@@ -1,0 +1,94 @@
+package io.twinlog.cli;
+
+import io.twinlog.core.call.DeletedTopics.ListDeletedTopics;
+import io.twinlog.core.call.DeletedTopics.RestoreTopic;
+import io.twinlog.core.call.DeletedTopics.Summary;
+import io.twinlog.core.call.Operator.AcceptDeletion;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands about the copies that a cluster keeps of topics that its writer deleted. */
+final class DeletedTopicCommands {
+    private DeletedTopicCommands() {}
+
+    @Command(
+            name = "deleted-topics",
+            description = "List the copies that this cluster keeps of topics that its writer deleted.",
+            footer = "  twinlog link deleted-topics --bootstrap-server west-1:9092")
+    static final class ListKept extends ClusterCommand {
+        @Override
+        protected void run(Remote cluster) {
+            List<Summary> kept = cluster.ask(new ListDeletedTopics()).topics().stream()
+                    .filter(each -> options.link() == null || each.link().equals(options.link()))
+                    .toList();
+            String table = Text.table(
+                    kept,
+                    Integer.MAX_VALUE,
+                    each -> List.of(
+                            each.topic(), each.id(), time(each.deletedMs()), time(each.expiresMs()), each.offsets(), each.groups()),
+                    "TOPIC",
+                    "ID",
+                    "DELETED",
+                    "KEPT UNTIL",
+                    "OFFSETS",
+                    "GROUPS");
+            output.result(Map.of("topics", kept), () -> kept.isEmpty() ? "This cluster keeps no deleted topic." : table);
+        }
+
+        private static Instant time(long ms) {
+            return Instant.ofEpochMilli(ms).truncatedTo(ChronoUnit.SECONDS);
+        }
+    }
+
+    @Command(
+            name = "restore-topic",
+            description = "Make the copy of a deleted topic a topic of this cluster again, with its groups' offsets.",
+            footer = "  twinlog link restore-topic --bootstrap-server west-1:9092 --topic orders")
+    static final class Restore extends ClusterCommand {
+        @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The deleted topic.")
+        String topic;
+
+        @Option(names = "--id", paramLabel = "ID", description = "Its topic ID, if several of that name are kept.")
+        @Nullable
+        String id;
+
+        @Option(names = "--as", paramLabel = "NAME", description = "The name that it gets, if not its old one.")
+        @Nullable
+        String as;
+
+        @Override
+        protected void run(Remote cluster) {
+            String name = Objects.requireNonNullElse(as, topic);
+            Summary restored = cluster.order(new RestoreTopic(topic, id, name));
+            output.result(
+                    Map.of("restored", name, "from", restored),
+                    () -> "Restored '" + name + "', with the offsets of " + Text.count(restored.groups(), "group") + ".");
+        }
+    }
+
+    @Command(
+            name = "accept-deletion",
+            description = "Drop now the copies that this cluster keeps of a topic that its writer deleted.",
+            footer = "  twinlog link accept-deletion --bootstrap-server west-1:9092 --topic orders")
+    static final class Accept extends ClusterCommand {
+        @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The deleted topic.")
+        String topic;
+
+        @Mixin
+        Confirmation confirmation;
+
+        @Override
+        protected void run(Remote cluster) {
+            confirmation.ask("Destroy the last copy of '" + topic + "'?");
+            cluster.order(new AcceptDeletion(options.link(), topic));
+            output.result(Map.of("deleted", topic), () -> "The old copy of '" + topic + "' is deleted.");
+        }
+    }
+}

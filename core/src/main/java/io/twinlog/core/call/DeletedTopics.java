@@ -1,0 +1,53 @@
+package io.twinlog.core.call;
+
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.report.Suffix;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The command line's calls about the copies that a cluster keeps of topics that its writer deleted. */
+public interface DeletedTopics {
+    /** Starts the name under which a copy is kept. */
+    String PREFIX = Internal.PREFIX + "_deleted_";
+
+    /**
+     * A copy that was set aside.
+     *
+     * @param id the ID of the topic that now holds it
+     * @param topic its name when it was deleted
+     * @param ranges what its partitions held, as far as their leaders said
+     * @param offsets its groups' last offsets; null for the few seconds until they are collected
+     */
+    record Kept(
+            UUID id,
+            String link,
+            String topic,
+            UUID topicId,
+            long deletedMs,
+            Map<String, String> settings,
+            List<Suffix> ranges,
+            @Nullable List<GroupOffset> offsets) {
+        public Kept with(List<GroupOffset> collected) {
+            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected);
+        }
+    }
+
+    /** @param coordinator the group's partition of the offsets log */
+    record GroupOffset(String group, int coordinator, int partition, long offset, String metadata) {}
+
+    record Summary(String id, String link, String topic, long deletedMs, long expiresMs, long offsets, long groups) {}
+
+    record ListDeletedTopics() implements Call<Summaries> {}
+
+    record Summaries(List<Summary> topics) {}
+
+    /**
+     * Makes a kept copy a topic of this cluster again.
+     *
+     * @param id chooses among several of one name; null if there is only one
+     * @param name the name that it gets
+     */
+    record RestoreTopic(String topic, @Nullable String id, String name) implements Call<Summary> {}
+}
