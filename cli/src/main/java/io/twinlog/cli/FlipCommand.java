@@ -85,9 +85,16 @@ abstract class FlipCommand extends ClusterCommand {
                         + "If it is not, both take writes.")
         boolean vouchPeerDead;
 
+        @Option(
+                names = "--depose-live-writer",
+                description = "Go ahead although the writer is still renewing its lease, as behind a cut line. "
+                        + "It is stopped first, and all that it has not mirrored is lost.")
+        boolean deposeLiveWriter;
+
         @Override
         StartFlip order() {
-            return new StartFlip(options.link(), Kind.FAILOVER, dryRun, 0, vouchPeerDead);
+            return new StartFlip(options.link(), Kind.FAILOVER, dryRun, 0, vouchPeerDead)
+                    .deposingLiveWriter(deposeLiveWriter);
         }
 
         @Override

@@ -105,6 +105,21 @@ final class SandboxCommands {
         target.apply(Sandbox::wipe, "killed and wiped");
     }
 
+    @Command(description = "Crash the target cluster and install it again, empty and under a new cluster ID.")
+    void rebuild(@Mixin Target target) {
+        target.apply(Sandbox::rebuild, "killed and installed again");
+    }
+
+    @Command(description = "Keep an image of the target's disks as they are now.")
+    void backup(@Mixin Target target) {
+        target.apply(Sandbox::backup, "backed up");
+    }
+
+    @Command(description = "Crash the target and put back its last backup.")
+    void restore(@Mixin Target target) {
+        target.apply(Sandbox::restore, "killed and restored");
+    }
+
     @Command(name = "add-broker", description = "Start one more broker in the target cluster.")
     void addBroker(@Mixin Target target) {
         Node broker = Sandbox.open(target.folder.dir).addBroker(target.name);

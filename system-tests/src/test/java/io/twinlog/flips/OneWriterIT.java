@@ -99,6 +99,25 @@ class OneWriterIT {
     }
 
     @Test
+    void aWriterBehindACutLineIsDeposedOnlyOnPurposeAndARepeatGivesTheSameReport() {
+        sandbox.cut(writer, standby);
+        sandbox.cut(standby, writer);
+
+        CommandRun refused = sandbox.run(standby, "failover");
+        on(writer).assertLeaseIsRenewed();
+        JsonNode report = sandbox.twinlog(standby, "failover", "--depose-live-writer");
+        JsonNode repeated = sandbox.twinlog(standby, "failover");
+
+        assertThat(refused.exitCode()).isOne();
+        assertThat(refused.stderr()).contains("is alive", "--depose-live-writer");
+        assertThat(report.path("partitions")).isNotEmpty();
+        assertThat(repeated).isEqualTo(report);
+        on(writer).assertStaysRefused();
+        sandbox.heal(writer);
+        sandbox.twinlog(writer, "rejoin");
+    }
+
+    @Test
     void aRegionThatDiedALeaseAgoIsNotWaitedFor() {
         sandbox.kill(writer);
         soon().pollDelay(LeaseRules.WAIT)

@@ -90,7 +90,7 @@ class BystandersIT {
 
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.west().clients()))) {
             var created = admin.createTopics(one("meanwhile")).all();
-            sandbox.twinlog(WEST, "failover");
+            sandbox.twinlog(WEST, "failover", "--depose-live-writer");
 
             created.get();
         }

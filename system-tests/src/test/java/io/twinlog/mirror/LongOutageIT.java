@@ -58,7 +58,7 @@ class LongOutageIT {
 
             assertThat(committed(west, GROUP, input)).isEqualTo(3);
             sandbox.cut(Sandbox.EAST, Sandbox.WEST);
-            west.twinlog("failover");
+            west.twinlog("failover", "--depose-live-writer");
             assertThat(committed(west, GROUP, input)).isEqualTo(3);
             assertThat(committed(west, "other", input)).isEqualTo(2);
         }

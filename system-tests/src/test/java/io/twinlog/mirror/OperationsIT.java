@@ -144,7 +144,7 @@ class OperationsIT {
         west.admin(admin -> admin.deleteTopics(List.of("recreated")).all());
         west.write(create(west, "recreated", 1).get(0), numbered("lost", 2));
 
-        east.twinlog("failover");
+        east.twinlog("failover", "--depose-live-writer");
         for (TopicPartition partition : List.of(grown, trimmed)) {
             grow(east, partition);
             east.write(partition, numbered("new", 5));
@@ -244,7 +244,7 @@ class OperationsIT {
         sandbox.link("--topics", "last");
         begin(east, List.of(last), "kept=1").commitTransaction();
         begin(east, List.of(last), "open=1");
-        west.twinlog("failover");
+        west.twinlog("failover", "--depose-live-writer");
         west.twinlog("link", "delete");
 
         east.twinlog("link", "delete");

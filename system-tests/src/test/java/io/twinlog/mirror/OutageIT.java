@@ -156,7 +156,7 @@ class OutageIT {
         east.compactUntil(spoilt, replica -> !replica.records().contains("a=1"));
         JsonNode foretold = west.twinlog("failover", "--dry-run");
         List.of(expiring, unlinked).forEach(partition -> east.write(partition, numbered("suffix", 3)));
-        JsonNode failover = west.twinlog("failover");
+        JsonNode failover = west.twinlog("failover", "--depose-live-writer");
 
         for (JsonNode report : List.of(foretold, failover)) {
             assertThat(report.path("pending")).extracting(JsonNode::asText).containsExactly("large-0");

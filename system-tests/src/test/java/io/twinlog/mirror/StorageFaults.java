@@ -203,7 +203,7 @@ class StorageFaults {
             writeToAll.accept("suffix");
         }
 
-        JsonNode failover = west.twinlog("failover");
+        JsonNode failover = west.twinlog("failover", "--depose-live-writer");
         sandbox.heal(Sandbox.EAST);
         JsonNode rejoin = east.twinlog("rejoin");
 
@@ -301,7 +301,7 @@ class StorageFaults {
         partitions.forEach(partition -> awaitCopies(partition, "kept=1"));
         sandbox.cut(Sandbox.EAST, Sandbox.WEST);
         partitions.forEach(partition -> east.write(partition, suffix));
-        west.twinlog("failover");
+        west.twinlog("failover", "--depose-live-writer");
         partitions.forEach(partition -> west.write(partition, List.of("new=1")));
         sandbox.heal(Sandbox.EAST);
     }

@@ -206,7 +206,7 @@ class SuffixIT {
     void aRejoinNamesThePartitionThatItWaitsForAndEndsOnceThatHasALeader() {
         east.awaitInSync();
         sandbox.awaitPromotable(Sandbox.WEST);
-        west.twinlog("failover");
+        west.twinlog("failover", "--depose-live-writer");
         sandbox.stop("east/101");
 
         var rejoin = CompletableFuture.supplyAsync(() -> east.twinlog("rejoin"));

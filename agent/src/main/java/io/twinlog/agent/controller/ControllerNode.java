@@ -31,7 +31,7 @@ final class ControllerNode {
         MirrorTopics topics = new MirrorTopics(log);
         Leaders leaders = new Leaders(log, balancesLeaders);
         MirrorAccess access = new MirrorAccess(log);
-        serve(Store.ReadLinks.class, call -> store.read());
+        serve(Store.ReadLinks.class, store::read);
         serve(LeaseCalls.AskSinceGrant.class, store::sinceGrant);
         serve(Store.CommitLink.class, store::commit);
         serve(Store.ForgetNotes.class, store::forget);

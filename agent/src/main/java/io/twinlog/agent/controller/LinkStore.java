@@ -1,5 +1,7 @@
 package io.twinlog.agent.controller;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -30,6 +32,7 @@ final class LinkStore {
     private final MetadataLog log;
     private final DeletedLinks deleted = new DeletedLinks();
     private final GrantReads grantReads = new GrantReads();
+    private final Set<Store.ReadLinks> sharing = new HashSet<>();
 
     private @Nullable CompletableFuture<Store.Links> queuedRead;
 
@@ -41,11 +44,11 @@ final class LinkStore {
      * Reads the links and commits a record after them. Callers share a read that has not begun; one that has begun
      * could miss a change that was acknowledged before they asked.
      */
-    synchronized CompletableFuture<Store.Links> read() {
+    synchronized CompletableFuture<Store.Links> read(Store.ReadLinks call) {
+        sharing.add(call);
         if (queuedRead == null || queuedRead.isDone()) {
             queuedRead = log.write("ReadLinks", batch -> {
-                        closeRead();
-                        grantReads().read(log.links(), System.nanoTime());
+                        grantReads().read(log.links(), closeRead(), System.nanoTime());
                         return log.links();
                     })
                     .thenApply(read -> new Store.Links(read.answer(), read.offset()));
@@ -63,8 +66,11 @@ final class LinkStore {
         return grantReads;
     }
 
-    private synchronized void closeRead() {
+    private synchronized List<Store.ReadLinks> closeRead() {
+        List<Store.ReadLinks> calls = List.copyOf(sharing);
+        sharing.clear();
         queuedRead = null;
+        return calls;
     }
 
     CompletableFuture<Store.Committed> commit(Store.CommitLink commit) {

@@ -64,6 +64,7 @@ public interface Operator {
      * @param startMs how long the command's process took to start, for the report
      * @param connectMs how long it then took to reach a broker
      * @param abortOpenTransactions whether a switchover aborts what is open, as a failover does
+     * @param deposeLiveWriter whether a failover goes ahead although the writer is renewing its lease
      */
     record StartFlip(
             @Nullable String link,
@@ -73,20 +74,26 @@ public interface Operator {
             boolean vouchPeerDead,
             long startMs,
             long connectMs,
-            boolean abortOpenTransactions)
+            boolean abortOpenTransactions,
+            boolean deposeLiveWriter)
             implements Call<Progress> {
         public StartFlip(
                 @Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead) {
-            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false);
+            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false, false);
         }
 
         public StartFlip after(long startedMs, long connectedMs) {
             return new StartFlip(
-                    link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs, abortOpenTransactions);
+                    link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs, abortOpenTransactions, deposeLiveWriter);
         }
 
         public StartFlip abortingOpenTransactions(boolean abort) {
-            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort);
+            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort, deposeLiveWriter);
+        }
+
+        public StartFlip deposingLiveWriter(boolean depose) {
+            return new StartFlip(
+                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abortOpenTransactions, depose);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
@@ -10,8 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that the active controller serves. */
 public interface Store {
-    /** Linearizable: a deposed controller does not answer. */
-    record ReadLinks() implements Call<Links> {}
+    /**
+     * Linearizable: a deposed controller does not answer.
+     *
+     * @param explained false before release 0.3.0, when any read could be for any lease
+     * @param ask the other cluster's request that this read is to decide, if any
+     */
+    record ReadLinks(boolean explained, LeaseCalls.@Nullable AskStandby ask) implements Call<Links> {
+        public ReadLinks() {
+            this(true, null);
+        }
+    }
 
     /** @param offset an image that has reached it holds all that was committed before the call; -1 if not known */
     record Links(List<Link> links, long offset) {

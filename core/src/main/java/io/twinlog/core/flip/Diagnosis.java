@@ -33,13 +33,18 @@ final class Diagnosis {
         diagnosis.checkContacts();
         diagnosis.checkLimits();
         Link peer = contacts.peerLine.answers() && !contacts.peerLacksLink() ? contacts.peer() : null;
+        boolean standby = link.phase().mirrors();
+        Renewals renewals = standby ? contacts.renewals() : null;
         return new Steps.ProtocolView(
                 link,
-                link.state().promotable(),
+                link.state().promotable() && !contacts.controllerLine.fails(),
                 peer == null ? null : peer.state(),
                 List.of(contacts.peerLine.health("peer"), contacts.witnessLine.health("witness")),
                 diagnosis.problems,
-                pilot.activity());
+                pilot.activity(),
+                standby ? contacts.witnessQuietMs() : null,
+                renewals == null ? null : renewals.quietMs(),
+                renewals == null ? null : Math.max(0, -renewals.leftMs()));
     }
 
     private void checkPhase() {
@@ -76,6 +81,13 @@ final class Diagnosis {
                     "witness-silent",
                     "The witness does not answer (" + contacts.witnessLine.error() + ").",
                     "Start it, or name a new one with 'twinlog link alter --witness'.");
+        }
+        if (link.phase().mirrors() && contacts.controllerLine.fails()) {
+            blocking(
+                    "no-controller",
+                    "This cluster's controller does not answer (" + contacts.controllerLine.error()
+                            + "), so it cannot be promoted.",
+                    "Start a majority of its controllers.");
         }
         if (contacts.witnessesDiffer()) {
             blocking(

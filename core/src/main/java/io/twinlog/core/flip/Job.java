@@ -67,9 +67,7 @@ final class Job {
     }
 
     CompletableFuture<Done> sleep(Duration time) {
-        CompletableFuture<Done> woken = new CompletableFuture<>();
-        site.loop.schedule(time, () -> woken.complete(Done.DONE));
-        return whileCurrent(woken);
+        return whileCurrent(site.sleep(time));
     }
 
     CompletableFuture<Done> until(BooleanSupplier condition) {

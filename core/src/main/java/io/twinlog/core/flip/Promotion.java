@@ -95,14 +95,14 @@ final class Promotion {
                         Address.CONTROLLER,
                         new LeaseCalls.AskSinceGrant(link.spec().id()),
                         Site.QUICK)
-                .thenCompose(quiet -> job.sleep(LeaseRules.waitAfter(quiet.ms())));
+                .thenCompose(quiet -> job.sleep(Duration.ofMillis(Math.max(0, quiet.left()))));
         CompletableFuture<Done> whole = job.sleep(LeaseRules.WAIT);
         CompletableFuture<Done> standbys =
                 own.exceptionallyCompose(unknown -> whole).applyToEither(whole, done -> done);
         return job.timed("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
                 .thenCompose(witness -> job.timed(
                         "lease_wait",
-                        () -> job.sleep(LeaseRules.waitAfter(witness.quietMs())).thenCompose(over -> standbys)));
+                        () -> job.sleep(Duration.ofMillis(Math.max(0, witness.left()))).thenCompose(over -> standbys)));
     }
 
     private String awaited(Order order) {

@@ -1,5 +1,7 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.call.Store;
+import io.twinlog.core.lease.LeaseCalls.AskStandby;
 import io.twinlog.core.link.Link;
 import java.util.HashMap;
 import java.util.List;
@@ -8,10 +10,14 @@ import java.util.UUID;
 
 /**
  * What a standby's controller knows of the leases that its brokers have granted. Each grant rests on a read that began
- * after the writer asked, so no lease is younger than the last read that showed the link mirroring. For one thread.
+ * after the writer asked, so no lease is younger than the last read that allowed one. For one thread.
  */
 public final class GrantReads {
-    private final Map<UUID, Long> lastReadNanos = new HashMap<>();
+    private final Map<UUID, LastGrant> possible = new HashMap<>();
+
+    /** Without the reads of earlier releases, which do not say what they are for. */
+    private final Map<UUID, LastGrant> certain = new HashMap<>();
+
     private int controllerEpoch = -1;
     private long activeNanos;
 
@@ -20,22 +26,39 @@ public final class GrantReads {
         if (epoch != controllerEpoch) {
             controllerEpoch = epoch;
             activeNanos = nowNanos;
-            lastReadNanos.clear();
+            possible.clear();
+            certain.clear();
         }
     }
 
-    public void read(List<Link> links, long nowNanos) {
-        lastReadNanos
-                .keySet()
-                .removeIf(
-                        id -> links.stream().noneMatch(link -> link.spec().id().equals(id)));
-        links.stream()
-                .filter(link -> link.phase().mirrors())
-                .forEach(link -> lastReadNanos.put(link.spec().id(), nowNanos));
+    /** @param calls all that share this read */
+    public void read(List<Link> links, List<Store.ReadLinks> calls, long nowNanos) {
+        List<UUID> present = links.stream().map(link -> link.spec().id()).toList();
+        possible.keySet().retainAll(present);
+        certain.keySet().retainAll(present);
+        for (Link link : links) {
+            calls.forEach(call -> note(link, call, nowNanos));
+        }
     }
 
-    /** For at least this long, no read can have led to a grant. */
+    private void note(Link link, Store.ReadLinks call, long nowNanos) {
+        UUID id = link.spec().id();
+        AskStandby ask = call.ask();
+        if (!call.explained() && link.phase().mirrors()) {
+            last(possible, id).granted(nowNanos, 0);
+        } else if (ask != null && ask.link().equals(id) && LeaseRules.standbyGrants(link.state(), ask.ticket())) {
+            last(possible, id).granted(nowNanos, ask.leaseMs());
+            last(certain, id).granted(nowNanos, ask.leaseMs());
+        }
+    }
+
     public LeaseCalls.Quiet quiet(UUID link, long nowNanos) {
-        return new LeaseCalls.Quiet((nowNanos - lastReadNanos.getOrDefault(link, activeNanos)) / 1_000_000);
+        LastGrant any = last(possible, link);
+        return new LeaseCalls.Quiet(
+                any.quietMs(nowNanos), any.leftMs(nowNanos), last(certain, link).quietMs(nowNanos));
+    }
+
+    private LastGrant last(Map<UUID, LastGrant> grants, UUID link) {
+        return grants.computeIfAbsent(link, unknown -> new LastGrant(activeNanos));
     }
 }

@@ -11,18 +11,37 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that give out leases and take them back. */
 public interface LeaseCalls {
-    /** To any broker of the standby. */
-    record AskStandby(UUID link, Ticket ticket) implements Call<Grant> {}
+    /**
+     * To any broker of the standby.
+     *
+     * @param leaseMs how long the broker will go by the grant; 0 for the longest, as before release 0.3.0
+     */
+    record AskStandby(UUID link, Ticket ticket, long leaseMs) implements Call<Grant> {}
 
     /** @param peerClusterId the other cluster, which must have introduced itself */
-    record AskWitness(Seat seat, String peerClusterId, Ticket ticket) implements Call<Grant> {}
+    record AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs) implements Call<Grant> {
+        public AskWitness(Seat seat, String peerClusterId, Ticket ticket) {
+            this(seat, peerClusterId, ticket, 0);
+        }
+    }
 
     record Grant(boolean granted) {}
 
-    /** To a standby's controller, after the seal: for how long has this cluster granted nothing? Linearizable. */
+    /** To a standby's controller: for how long has this cluster granted nothing? Linearizable. */
     record AskSinceGrant(UUID link) implements Call<Quiet> {}
 
-    record Quiet(long ms) {}
+    /**
+     * Releases before 0.3.0 give only the first figure.
+     *
+     * @param ms for at least this long it has granted nothing
+     * @param leftMs until its last lease has run out; negative once it has
+     * @param renewedMs since it was last known to grant
+     */
+    record Quiet(long ms, @Nullable Long leftMs, @Nullable Long renewedMs) {
+        public long left() {
+            return LeaseRules.left(ms, leftMs);
+        }
+    }
 
     /** A link at its witness. A change of witness makes a new seat, so no earlier introduction counts for it. */
     record Seat(UUID link, int witnessRevision) {
@@ -62,6 +81,11 @@ public interface LeaseCalls {
      * @param heard the clusters that have introduced themselves since then
      * @param aloneAt the highest ticket under which a writer said that it grants its own leases
      * @param quietMs for at least this long it has granted nothing to the caller's peer; 0 from release 0.1.0
+     * @param leftMs until the last lease that it gave that peer has run out; null before release 0.3.0
      */
-    record Standing(UUID boot, Ticket floor, Set<String> heard, Ticket aloneAt, long quietMs) {}
+    record Standing(UUID boot, Ticket floor, Set<String> heard, Ticket aloneAt, long quietMs, @Nullable Long leftMs) {
+        public long left() {
+            return LeaseRules.left(quietMs, leftMs);
+        }
+    }
 }

@@ -80,7 +80,7 @@ public final class LeaseKeeper {
     }
 
     public CompletableFuture<Grant> grant(AskStandby ask) {
-        return decide(ask.link(), state -> LeaseRules.standbyGrants(state, ask.ticket()));
+        return decide(new Store.ReadLinks(true, ask), ask.link(), state -> LeaseRules.standbyGrants(state, ask.ticket()));
     }
 
     private void tick() {
@@ -109,10 +109,10 @@ public final class LeaseKeeper {
             }
         };
         if (!witnessGranted.remove(spec.id())) {
-            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket), ASK_TIMEOUT)
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()), ASK_TIMEOUT)
                     .thenAccept(keep);
             if (link.state().arming().grantsItself()) {
-                decide(spec.id(), state -> LeaseRules.ownGrants(state, ticket)).thenAccept(keep);
+                decide(new Store.ReadLinks(), spec.id(), state -> LeaseRules.ownGrants(state, ticket)).thenAccept(keep);
             }
         }
         AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket);
@@ -124,8 +124,8 @@ public final class LeaseKeeper {
     }
 
     /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
-    private CompletableFuture<Grant> decide(UUID id, Predicate<LinkState> rule) {
-        return network.call(Address.CONTROLLER, new Store.ReadLinks(), ASK_TIMEOUT)
+    private CompletableFuture<Grant> decide(Store.ReadLinks call, UUID id, Predicate<LinkState> rule) {
+        return network.call(Address.CONTROLLER, call, ASK_TIMEOUT)
                 .thenApply(read -> new Grant(read.links().stream()
                         .anyMatch(link -> link.spec().id().equals(id) && rule.test(link.state()))));
     }

@@ -1,5 +1,7 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.link.LinkSpec;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Ticket;
@@ -15,9 +17,19 @@ public final class LeaseRules {
 
     private LeaseRules() {}
 
-    /** How much longer a lease may last whose grantor has granted nothing for this long, by its own clock. */
-    public static Duration waitAfter(long quietMs) {
-        return WAIT.minusMillis(Math.min(quietMs, WAIT.toMillis()));
+    /** Outlasts a lease of this length, on another clock. */
+    static Duration outlast(long leaseMs) {
+        return leaseMs <= 0 || leaseMs >= LEASE.toMillis() ? WAIT : Duration.ofMillis(leaseMs + leaseMs / 50 + 1);
+    }
+
+    /** How much longer a lease may last, by what its grantor said. */
+    static long left(long quietMs, @Nullable Long leftMs) {
+        return leftMs != null ? leftMs : WAIT.toMillis() - quietMs;
+    }
+
+    /** A writer that has renewed nothing for this long has missed three renewals in a row. */
+    public static Duration silence(LinkSpec link) {
+        return LEASE.multipliedBy(3).dividedBy(8);
     }
 
     /** A new writer's brokers get their first lease during the promotion, so that it opens without a gap. */

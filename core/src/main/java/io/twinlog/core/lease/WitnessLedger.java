@@ -33,7 +33,7 @@ public final class WitnessLedger {
         /** An earlier boot may have granted until then. */
         final long bootNanos;
         /** For each cluster that has introduced itself, when the other one was last granted a lease. */
-        final Map<String, Long> heard = new HashMap<>();
+        final Map<String, LastGrant> heard = new HashMap<>();
 
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
@@ -52,9 +52,12 @@ public final class WitnessLedger {
 
     public synchronized Grant ask(AskWitness ask) {
         Entry seat = seats.get(ask.seat());
-        return new Grant(seat != null
-                && ask.ticket().atLeast(seat.floor)
-                && seat.heard.replace(ask.peerClusterId(), nanos.getAsLong()) != null);
+        LastGrant last = seat == null ? null : seat.heard.get(ask.peerClusterId());
+        if (seat == null || last == null || !ask.ticket().atLeast(seat.floor)) {
+            return new Grant(false);
+        }
+        last.granted(nanos.getAsLong(), ask.leaseMs());
+        return new Grant(true);
     }
 
     public synchronized Standing tell(TellWitness told) {
@@ -65,12 +68,12 @@ public final class WitnessLedger {
             seat.aloneAt = seat.aloneAt.max(told.floor());
         }
         if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK) {
-            seat.heard.putIfAbsent(told.clusterId(), seat.bootNanos);
+            seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos));
         }
         if (seats.size() > MAX_SEATS) {
             seats.remove(seats.keySet().iterator().next());
         }
-        long quietMs = (now - seat.heard.getOrDefault(told.clusterId(), seat.bootNanos)) / 1_000_000;
-        return new Standing(seat.boot, seat.floor, Set.copyOf(seat.heard.keySet()), seat.aloneAt, quietMs);
+        LastGrant last = seat.heard.getOrDefault(told.clusterId(), new LastGrant(seat.bootNanos));
+        return new Standing(seat.boot, seat.floor, Set.copyOf(seat.heard.keySet()), seat.aloneAt, last.quietMs(now), last.leftMs(now));
     }
 }

@@ -86,12 +86,12 @@ final class SimCluster {
         if (call instanceof LeaseCalls.AskSinceGrant ask) {
             return world.weakened(Weakening.ONLY_WITNESS_WAITED_OUT)
                             || (world.weakened(Weakening.CONTROLLER_FORGETS_GRANTS) && !hasServedGrant)
-                    ? new LeaseCalls.Quiet(Long.MAX_VALUE)
+                    ? new LeaseCalls.Quiet(Long.MAX_VALUE, null, null)
                     : grantReads.quiet(ask.link(), controllerClock.nanos());
         }
-        if (call instanceof Store.ReadLinks) {
-            grantReads.read(image.links(), controllerClock.nanos());
-            hasServedGrant |= link() != null && link().phase().mirrors();
+        if (call instanceof Store.ReadLinks read) {
+            grantReads.read(image.links(), List.of(read), controllerClock.nanos());
+            hasServedGrant |= read.ask() != null && link() != null && link().phase().mirrors();
             boolean stale = world.weakened(Weakening.DEPOSED_GRANTS)
                     && world.clock.millis() < deposedUntil
                     && world.random.nextBoolean();

@@ -62,7 +62,7 @@ final class SimWitness {
         Standing known = ledger.tell(told);
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || (world.weakened(Weakening.WITNESS_FORGETS_GRANTS) && !hasGranted)
-                ? new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), Long.MAX_VALUE)
+                ? new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), Long.MAX_VALUE, null)
                 : known;
     }
 

@@ -45,7 +45,7 @@ final class TwinlogMirror implements Mirror {
 
     @Override
     public void failOver() {
-        sandbox.twinlog(Sandbox.WEST, "failover");
+        sandbox.twinlog(Sandbox.WEST, "failover", "--depose-live-writer");
     }
 
     @Override

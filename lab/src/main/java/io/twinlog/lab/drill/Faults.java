@@ -102,7 +102,7 @@ final class Faults {
             case PAUSE_BROKER -> pause(broker, ms);
             case WIPE_BROKER -> restart("wipe the disk of ", broker, ms, sandbox::wipe);
             case FILL_BROKER -> fill(broker, ms);
-            case OLD_DISK -> restart("put an old disk into ", driver(site), ms, sandbox::restoreDisk);
+            case OLD_DISK -> restart("put an old disk into ", driver(site), ms, sandbox::restore);
             case ISOLATE_BROKER -> hold("isolate " + broker, ms, () -> sandbox.isolate(broker), heal);
             case KILL_CONTROLLER -> restart("kill ", controller(site).name(), ms, sandbox::kill);
             case PAUSE_CONTROLLER -> pause(controller(site).name(), ms);

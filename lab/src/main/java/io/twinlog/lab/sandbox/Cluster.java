@@ -2,6 +2,7 @@ package io.twinlog.lab.sandbox;
 
 import static java.util.stream.Collectors.joining;
 
+import org.apache.kafka.common.Uuid;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,6 +34,10 @@ public record Cluster(String name, String clusterId, String witnessUrl, List<Nod
 
     public List<Node> nodes() {
         return Stream.concat(controllers.stream(), brokers.stream()).distinct().toList();
+    }
+
+    Cluster withNewId() {
+        return new Cluster(name, Uuid.randomUuid().toString(), witnessUrl, brokers, controllers);
     }
 
     Cluster withBroker(Node broker) {

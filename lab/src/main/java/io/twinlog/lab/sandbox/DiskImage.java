@@ -1,5 +1,6 @@
 package io.twinlog.lab.sandbox;
 
+import io.twinlog.core.Refusal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -16,6 +17,12 @@ final class DiskImage {
                 folders.filter(folder -> folder.getFileName().toString().startsWith(leftOut))
                         .forEach(Disk::deleteTree);
             }
+        }
+    }
+
+    static void checkSaved(Node node) {
+        if (!Files.exists(image(node.logDir()))) {
+            throw new Refusal(node.name() + " has no backup; make one with 'twinlog sandbox backup'.");
         }
     }
 

@@ -79,9 +79,13 @@ record Layout(Map<String, Cluster> clusters, int relayPort, int witnessPort, int
         IntSupplier ports = IntStream.iterate(nextPort, port -> port + 1).iterator()::nextInt;
         int id = cluster.brokers().get(cluster.brokers().size() - 1).id() + 1;
         Node broker = node(dir, cluster.name(), id, options.logDirs, brokerPorts(ports));
-        Map<String, Cluster> grown = new TreeMap<>(clusters);
-        grown.put(cluster.name(), cluster.withBroker(broker));
-        return new Layout(grown, relayPort, witnessPort, ports.getAsInt(), options);
+        return with(cluster.withBroker(broker), ports.getAsInt());
+    }
+
+    Layout with(Cluster changed, int freePort) {
+        Map<String, Cluster> all = new TreeMap<>(clusters);
+        all.put(changed.name(), changed);
+        return new Layout(all, relayPort, witnessPort, freePort, options);
     }
 
     /** Brokers are numbered from {@code firstId + 1}, and controllers from {@code firstId + 91}. */

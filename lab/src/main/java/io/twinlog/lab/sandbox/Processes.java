@@ -144,6 +144,11 @@ final class Processes {
         return broker;
     }
 
+    synchronized void renewClusterId(String cluster) {
+        layout = layout.with(cluster(cluster).withNewId(), layout.nextPort());
+        layout.write(dir);
+    }
+
     String addProgram(String name, List<String> jvmArguments, Map<String, String> settings) {
         JavaProcess program = new JavaProcess(name, dir.resolve(name), 0);
         programs.put(name, program);

@@ -284,7 +284,18 @@ public final class Sandbox implements AutoCloseable {
         processes.of(target).forEach(JavaProcess::forbidWrites);
     }
 
-    /** Keeps an image of one node's disks as a crash would leave them, without the folders whose names start so. */
+    /** Kills a cluster and installs it again, empty and under a new cluster ID. It comes back with {@link #start}. */
+    public void rebuild(String cluster) {
+        wipe(cluster(cluster).name());
+        processes.renewClusterId(cluster);
+    }
+
+    /** Keeps an image of the target's disks as of one instant. It may be running or stopped. */
+    public void backup(String target) {
+        saveDisk(target, "/");
+    }
+
+    /** Keeps an image of the target's disks as a crash would leave them, without the folders whose names start so. */
     public void saveDisk(String node, String leftOut) {
         pause(node);
         try {
@@ -294,10 +305,11 @@ public final class Sandbox implements AutoCloseable {
         }
     }
 
-    /** Kills one node and puts back its saved image. It comes back with {@link #start}. */
-    public void restoreDisk(String node) {
-        wipe(node);
-        processes.nodes(node).forEach(DiskImage::restore);
+    /** Kills the target and puts back its last image. It comes back with {@link #start}. */
+    public void restore(String target) {
+        processes.nodes(target).forEach(DiskImage::checkSaved);
+        wipe(target);
+        processes.nodes(target).forEach(DiskImage::restore);
     }
 
     /** Sets the wall clocks of the target's nodes off by this much. Needs {@link SandboxOptions#libfaketime}. */

@@ -1,0 +1,68 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.lease.LeaseCalls.Quiet;
+import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.lease.LeaseRules;
+import io.twinlog.core.link.Link;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the two grantors told a standby of its writer's leases.
+ *
+ * @param quietMs the time since either last renewed one
+ * @param leftMs the time until the last has run out; negative once it has
+ */
+record Renewals(long quietMs, long leftMs) {
+    /** Requests that were on their way when the writer died have arrived by then. */
+    private static final Duration IN_FLIGHT = Duration.ofMillis(500);
+
+    static Renewals of(Quiet own, @Nullable Standing witness) {
+        long quietMs = Objects.requireNonNullElse(own.renewedMs(), Long.MAX_VALUE);
+        if (witness == null) {
+            return new Renewals(quietMs, own.left());
+        }
+        // Release 0.1.0 says 0 for ever, and a later witness only if it has just granted.
+        boolean told = witness.leftMs() != null || witness.quietMs() > 0;
+        return new Renewals(
+                told ? Math.min(quietMs, witness.quietMs()) : quietMs, Math.max(own.left(), witness.left()));
+    }
+
+    /**
+     * Ends once the writer has missed three renewals, and is refused if it makes another. A failover must outlast its
+     * last lease anyway, so this costs no time.
+     *
+     * @param witness its latest answer; null if it is silent, and so not to be waited for again
+     */
+    static CompletableFuture<Done> awaitSilence(Site site, Link link, Contacts contacts, @Nullable Standing witness) {
+        return look(site, link, contacts, witness, site.loop.nanos());
+    }
+
+    private static CompletableFuture<Done> look(
+            Site site, Link link, Contacts contacts, @Nullable Standing witness, long orderedNanos) {
+        long sinceOrderMs = (site.loop.nanos() - orderedNanos) / 1_000_000;
+        return contacts.askController(link).thenCompose(own -> {
+            long quietMs = of(own, witness).quietMs();
+            long missingMs = LeaseRules.silence(link.spec()).toMillis() - quietMs;
+            if (missingMs <= 0) {
+                return completedFuture(Done.DONE);
+            }
+            if (sinceOrderMs - quietMs > IN_FLIGHT.toMillis()) {
+                throw new Refusal("The writer of link '" + link.name() + "' is alive: it renewed its lease " + quietMs
+                        + " ms ago, and a failover would lose all that it has not mirrored. Run 'twinlog switchover'"
+                        + " once the clusters reach each other, or repeat with --depose-live-writer.");
+            }
+            return site.sleep(Duration.ofMillis(missingMs))
+                    .thenCompose(woken -> witness == null
+                            ? CompletableFuture.<Standing>completedFuture(null)
+                            : contacts.tellWitness(link))
+                    .thenCompose(again -> look(site, link, contacts, again, orderedNanos));
+        });
+    }
+}
