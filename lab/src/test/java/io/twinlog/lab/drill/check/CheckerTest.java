@@ -52,8 +52,9 @@ class CheckerTest {
         Verdict verdict = story.check();
 
         assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.figures()).containsEntry("failover_s", 6.51).containsEntry("rejoin_s", 5.0);
+        assertThat(verdict.figures()).containsEntry("failover_s", 11.0).containsEntry("rejoin_s", 5.0);
         assertThat(verdict.flips().get(0).recordsLost()).isEqualTo(6);
+        assertThat(verdict.flips().get(0).lastWrite().seconds()).isEqualTo(6.51);
         assertThat(verdict.flips().get(0).writeGapS()).isEqualTo(6.51);
     }
 
@@ -237,6 +238,16 @@ class CheckerTest {
     void p6CatchesASuffixThatWasNotReported() throws IOException {
         story.suffixes.remove(PLAIN);
         assertBroken(Rule.SUFFIX_REPORTED, Client.describe(story.lost(PLAIN).id()));
+    }
+
+    @Test
+    void p6ExcusesOnlyWhatALossOfPowerTookFromTheDisks() throws IOException {
+        story.suffixes.remove(PLAIN);
+        story.forgetReads(PLAIN, CUT, reader -> reader.role() == Role.QUARANTINE);
+        story.faults.add(new Fault("cut the power", us(39.9), us(40), 0, null, Map.of(PLAIN, CUT + 1L)));
+        assertBroken(Rule.SUFFIX_REPORTED, Client.describe(story.lost(PLAIN).id()));
+        story.faults.add(new Fault("cut the power", us(39.9), us(40), 0, null, Map.of(PLAIN, (long) CUT)));
+        story.assertPasses();
     }
 
     @Test

@@ -34,10 +34,10 @@ class ProfilesTest {
 
     @Test
     void theSeedChoosesAmongStepsAndRoundsRepeatThem() {
-        assertThat(LongStream.range(0, 20)
+        assertThat(LongStream.range(0, 100)
                         .mapToObj(seed -> Profiles.load("chaos", seed).steps())
                         .distinct())
-                .hasSize(4);
+                .hasSize(6);
         assertThat(Profiles.load("fifty-flips").steps())
                 .filteredOn(step -> step != Step.REJOIN)
                 .hasSize(50);
