@@ -1,7 +1,5 @@
 package io.twinlog.agent.controller;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -18,9 +16,11 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import io.twinlog.core.sync.LinkRules;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.metadata.ConfigRecord;

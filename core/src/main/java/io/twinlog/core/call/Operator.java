@@ -84,11 +84,20 @@ public interface Operator {
 
         public StartFlip after(long startedMs, long connectedMs) {
             return new StartFlip(
-                    link, kind, dryRun, timeoutMs, vouchPeerDead, startedMs, connectedMs, abortOpenTransactions, deposeLiveWriter);
+                    link,
+                    kind,
+                    dryRun,
+                    timeoutMs,
+                    vouchPeerDead,
+                    startedMs,
+                    connectedMs,
+                    abortOpenTransactions,
+                    deposeLiveWriter);
         }
 
         public StartFlip abortingOpenTransactions(boolean abort) {
-            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort, deposeLiveWriter);
+            return new StartFlip(
+                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort, deposeLiveWriter);
         }
 
         public StartFlip deposingLiveWriter(boolean depose) {

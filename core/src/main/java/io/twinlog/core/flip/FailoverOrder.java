@@ -53,7 +53,8 @@ final class FailoverOrder {
                 .handle((standing, failure) -> obstacle(failure == null ? standing : null)
                         .map(obstacle -> peerAnswers.thenApply(answers -> vouch(order, obstacle, answers)))
                         .orElse(completedFuture(order))
-                        .thenCompose(allowed -> writerIsSilent(underWay, standing).thenApply(silent -> allowed)))
+                        .thenCompose(
+                                allowed -> writerIsSilent(underWay, standing).thenApply(silent -> allowed)))
                 .thenCompose(allowed -> allowed)
                 .thenCompose(allowed -> call.dryRun()
                         ? DryRuns.promotion(site, link, allowed)

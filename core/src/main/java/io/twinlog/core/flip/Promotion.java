@@ -102,7 +102,8 @@ final class Promotion {
         return job.timed("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
                 .thenCompose(witness -> job.timed(
                         "lease_wait",
-                        () -> job.sleep(Duration.ofMillis(Math.max(0, witness.left()))).thenCompose(over -> standbys)));
+                        () -> job.sleep(Duration.ofMillis(Math.max(0, witness.left())))
+                                .thenCompose(over -> standbys)));
     }
 
     private String awaited(Order order) {

@@ -83,7 +83,13 @@ public interface LeaseCalls {
      * @param quietMs for at least this long it has granted nothing to the caller's peer; 0 from release 0.1.0
      * @param leftMs until the last lease that it gave that peer has run out; null before release 0.3.0
      */
-    record Standing(UUID boot, Ticket floor, Set<String> heard, Ticket aloneAt, long quietMs, @Nullable Long leftMs) {
+    record Standing(
+            UUID boot,
+            Ticket floor,
+            Set<String> heard,
+            Ticket aloneAt,
+            long quietMs,
+            @Nullable Long leftMs) {
         public long left() {
             return LeaseRules.left(quietMs, leftMs);
         }

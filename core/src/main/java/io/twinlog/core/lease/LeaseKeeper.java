@@ -80,7 +80,8 @@ public final class LeaseKeeper {
     }
 
     public CompletableFuture<Grant> grant(AskStandby ask) {
-        return decide(new Store.ReadLinks(true, ask), ask.link(), state -> LeaseRules.standbyGrants(state, ask.ticket()));
+        return decide(
+                new Store.ReadLinks(true, ask), ask.link(), state -> LeaseRules.standbyGrants(state, ask.ticket()));
     }
 
     private void tick() {
@@ -109,10 +110,14 @@ public final class LeaseKeeper {
             }
         };
         if (!witnessGranted.remove(spec.id())) {
-            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()), ASK_TIMEOUT)
+            network.call(
+                            Address.peer(spec),
+                            new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()),
+                            ASK_TIMEOUT)
                     .thenAccept(keep);
             if (link.state().arming().grantsItself()) {
-                decide(new Store.ReadLinks(), spec.id(), state -> LeaseRules.ownGrants(state, ticket)).thenAccept(keep);
+                decide(new Store.ReadLinks(), spec.id(), state -> LeaseRules.ownGrants(state, ticket))
+                        .thenAccept(keep);
             }
         }
         AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket);

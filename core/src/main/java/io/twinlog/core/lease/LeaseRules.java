@@ -1,11 +1,11 @@
 package io.twinlog.core.lease;
 
 import io.twinlog.core.link.LinkSpec;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** How long a lease lasts, and when a cluster may grant one. The witness's rule is in {@link WitnessLedger}. */
 public final class LeaseRules {

@@ -74,6 +74,12 @@ public final class WitnessLedger {
             seats.remove(seats.keySet().iterator().next());
         }
         LastGrant last = seat.heard.getOrDefault(told.clusterId(), new LastGrant(seat.bootNanos));
-        return new Standing(seat.boot, seat.floor, Set.copyOf(seat.heard.keySet()), seat.aloneAt, last.quietMs(now), last.leftMs(now));
+        return new Standing(
+                seat.boot,
+                seat.floor,
+                Set.copyOf(seat.heard.keySet()),
+                seat.aloneAt,
+                last.quietMs(now),
+                last.leftMs(now));
     }
 }

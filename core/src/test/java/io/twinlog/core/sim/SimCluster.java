@@ -91,7 +91,8 @@ final class SimCluster {
         }
         if (call instanceof Store.ReadLinks read) {
             grantReads.read(image.links(), List.of(read), controllerClock.nanos());
-            hasServedGrant |= read.ask() != null && link() != null && link().phase().mirrors();
+            hasServedGrant |=
+                    read.ask() != null && link() != null && link().phase().mirrors();
             boolean stale = world.weakened(Weakening.DEPOSED_GRANTS)
                     && world.clock.millis() < deposedUntil
                     && world.random.nextBoolean();

@@ -110,7 +110,10 @@ final class SimOperator {
 
     private void flip(SimCluster cluster, Kind kind, long timeoutMs, boolean vouch) {
         boolean dryRun = !world.calm && world.random.nextInt(10) == 0;
-        send(cluster, new Operator.StartFlip(LINK, kind, dryRun, timeoutMs, vouch).deposingLiveWriter(world.random.nextInt(8) > 0));
+        send(
+                cluster,
+                new Operator.StartFlip(LINK, kind, dryRun, timeoutMs, vouch)
+                        .deposingLiveWriter(world.random.nextInt(8) > 0));
     }
 
     private void alter(SimCluster cluster) {

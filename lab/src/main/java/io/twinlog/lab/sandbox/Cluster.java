@@ -2,10 +2,10 @@ package io.twinlog.lab.sandbox;
 
 import static java.util.stream.Collectors.joining;
 
-import org.apache.kafka.common.Uuid;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 
 /**
  * One cluster of a sandbox. In combined mode a node is in both lists.

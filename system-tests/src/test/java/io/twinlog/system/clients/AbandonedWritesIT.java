@@ -42,7 +42,8 @@ class AbandonedWritesIT {
             // The writer keeps renewing at the witness, so the failover waits a whole lease.
             sandbox.cut(EAST, WEST);
             sandbox.cut(WEST, EAST);
-            CompletableFuture<?> failover = CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "failover", "--depose-live-writer"));
+            CompletableFuture<?> failover =
+                    CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "failover", "--depose-live-writer"));
             Await.until(LIMIT, () -> knows(standby.address(Node.CLIENTS), standby), () -> "it never named itself");
             Wire.abandon(standby.address(Node.CLIENTS), TOPIC, 900_002, 900_003);
             failover.join();
