@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class NodeSettings {
     private static final String PROTOCOL = AdminClientConfig.SECURITY_PROTOCOL_CONFIG;
     private static final String INTERVAL = "mirror.interval.ms";
+    private static final String KEPT = "deleted.topics.retention.ms";
+    private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
 
@@ -38,6 +40,7 @@ public final class NodeSettings {
         NodeSettings settings = new NodeSettings(file == null || file.isBlank() ? null : Path.of(file));
         settings.checkNames();
         settings.checkProtocol();
+        settings.deletedTopicsRetention();
         return settings;
     }
 
@@ -45,7 +48,7 @@ public final class NodeSettings {
     private void checkNames() {
         List<String> known = Stream.concat(
                         AdminClientConfig.configNames().stream().map(name -> "peer." + name),
-                        Stream.concat(TlsSettings.NAMES.stream().map(name -> "witness." + name), Stream.of(INTERVAL)))
+                        Stream.concat(TlsSettings.NAMES.stream().map(name -> "witness." + name), Stream.of(INTERVAL, KEPT)))
                 .sorted()
                 .toList();
         if (file != null) {
@@ -57,6 +60,16 @@ public final class NodeSettings {
     /** The time between a feed's requests, as it was when the node started. */
     public Duration mirrorInterval() {
         return mirrorInterval;
+    }
+
+    /** How long the copy of a topic that the writer deleted is kept. */
+    public Duration deletedTopicsRetention() {
+        String ms = under("").getOrDefault(KEPT, String.valueOf(DEFAULT_KEPT.toMillis()));
+        if (!ms.matches("[0-9]{1,15}")) {
+            throw new Refusal("The settings file %s has '%s' for %s; give a whole number of milliseconds."
+                    .formatted(file, ms, KEPT));
+        }
+        return Duration.ofMillis(Long.parseLong(ms));
     }
 
     /** Kafka's client would ignore the keys and the login, and send the records in the clear. */

@@ -1,6 +1,5 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.call.Operator.AcceptDeletion;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.CreateLink;
 import io.twinlog.core.call.Operator.DeleteLink;
@@ -31,7 +30,9 @@ import picocli.CommandLine.Option;
             LinkCommands.Alter.class,
             LinkCommands.Pause.class,
             LinkCommands.Resume.class,
-            LinkCommands.AcceptTopicDeletion.class,
+            DeletedTopicCommands.ListKept.class,
+            DeletedTopicCommands.Restore.class,
+            DeletedTopicCommands.Accept.class,
             LinkCommands.Delete.class,
             LinkCommands.Reopen.class
         })
@@ -222,26 +223,6 @@ final class LinkCommands {
         @Override
         LinkInfo act(Remote cluster) {
             return cluster.order(pausing(false));
-        }
-    }
-
-    @Command(
-            name = "accept-deletion",
-            description = "Drop this standby's copy of a topic that the writer deleted, "
-                    + "and copy the new topic of that name if there is one.",
-            footer = "  twinlog link accept-deletion --bootstrap-server west-1:9092 --topic orders")
-    static final class AcceptTopicDeletion extends ClusterCommand {
-        @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The deleted topic.")
-        String topic;
-
-        @Mixin
-        Confirmation confirmation;
-
-        @Override
-        protected void run(Remote cluster) {
-            confirmation.ask("Destroy the last copy of '" + topic + "'?");
-            cluster.order(new AcceptDeletion(options.link(), topic));
-            output.result(Map.of("deleted", topic), () -> "The old copy of '" + topic + "' is deleted.");
         }
     }
 

@@ -183,30 +183,24 @@ class LinkLifeIT {
 
     @Test
     @Order(6)
-    void aRecreatedTopicKeepsItsOldCopyUntilTheDeletionIsAccepted() throws Exception {
-        Uuid old = west.describe("fresh").topicId();
+    void aRecreatedTopicIsMirroredAndItsOldCopyKeptUntilTheDeletionIsAccepted() throws Exception {
         east.write("fresh", 0, 3);
         eventually(() -> assertThat(west.end("fresh", 0).offset()).isEqualTo(3));
         east.delete("fresh");
-        eventually(() -> assertThat(west.problems()).contains("topic-deleted"));
-        eventually(() -> assertThat(
-                        sandbox.twinlog("west", "status").get("lag_records").asText())
-                .isEqualTo("0"));
         Uuid again = east.create("fresh", 1, Map.of());
         east.write("fresh", 0, 5);
-        eventually(() -> assertThat(east.problems()).contains("topic-recreated"));
-        assertThat(sandbox.run("west", "check").exitCode()).isEqualTo(1);
-        assertThatThrownBy(() -> sandbox.twinlog("west", "switchover")).hasMessageContaining("accept-deletion");
-        assertThatThrownBy(() -> sandbox.twinlog("west", "link", "accept-deletion", "--topic", "orders"))
-                .hasMessageContaining("no copy of a deleted topic");
-        west.awaitTopic("fresh", old, 2);
-        assertThat(west.end("fresh", 0).offset()).isEqualTo(3);
-
-        sandbox.twinlog("west", "link", "accept-deletion", "--topic", "fresh");
 
         west.awaitTopic("fresh", again, 1);
         eventually(() -> assertThat(west.end("fresh", 0).offset()).isEqualTo(5));
         eventually(() -> assertThat(sandbox.run("west", "check").exitCode()).isZero());
+        assertThat(sandbox.twinlog("west", "link", "deleted-topics").findValuesAsText("offsets")).containsExactly("3");
+        assertThatThrownBy(() -> sandbox.twinlog("west", "link", "accept-deletion", "--topic", "orders"))
+                .hasMessageContaining("no copy of a deleted topic");
+
+        sandbox.twinlog("west", "link", "accept-deletion", "--topic", "fresh");
+
+        assertThat(sandbox.twinlog("west", "link", "deleted-topics").get("topics")).isEmpty();
+        assertThat(west.end("fresh", 0).offset()).isEqualTo(5);
     }
 
     @Test

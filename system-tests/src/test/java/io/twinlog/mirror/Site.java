@@ -217,6 +217,11 @@ record Site(Sandbox sandbox, String name) {
                 .all());
     }
 
+    ConfigEntry setting(String topic, String name) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        return admin(admin -> admin.describeConfigs(List.of(resource)).all()).get(resource).get(name);
+    }
+
     void deleteBefore(TopicPartition partition, long offset) {
         admin(admin -> admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
                 .all());

@@ -47,6 +47,7 @@ final class Components {
         all.add(new io.twinlog.agent.groups.Groups(broker));
 
         // Topic sync, upgrades and status.
+        all.add(new io.twinlog.agent.mirror.Renames(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
         all.add(new StatusService(broker));

@@ -17,6 +17,18 @@ public interface ControllerCalls {
     /** On the standby: deletes copies, by topic ID. */
     record DropTopics(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
 
+    /** @param to one of the successors of {@code from} */
+    record Rename(UUID from, UUID to, String name, Map<String, String> settings) {}
+
+    /** On the standby: takes copies out of the link. It does as many as fit one batch. */
+    record SetTopicsAside(LinkVersion link, List<Rename> topics) implements Call<Applied> {}
+
+    /** Makes a copy that was set aside an ordinary topic. */
+    record RestoreKept(Rename topic, boolean dryRun) implements Call<Applied> {}
+
+    /** Deletes copies that were set aside. */
+    record DropKept(List<UUID> topics) implements Call<Applied> {}
+
     /** Where the link takes no writes: does now what Kafka's balancing of leaders would do later, unless that is off. */
     record ElectPreferred(LinkVersion link, List<PartitionId> partitions) implements Call<Applied> {}
 

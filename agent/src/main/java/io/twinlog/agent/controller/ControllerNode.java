@@ -44,6 +44,10 @@ final class ControllerNode {
         serveWrite(ControllerCalls.CreateOwnTopic.class, topics::createOwn);
         serveWrite(ControllerCalls.ElectPreferred.class, leaders::electPreferred);
         serveWrite(ControllerCalls.DropTopics.class, topics::drop);
+        RenamedTopics renamed = new RenamedTopics(log, topics);
+        serveWrite(ControllerCalls.SetTopicsAside.class, renamed::setAside);
+        serveWrite(ControllerCalls.RestoreKept.class, renamed::restore);
+        serveWrite(ControllerCalls.DropKept.class, renamed::drop);
         serveWrite(
                 ControllerCalls.ClaimProducerIds.class,
                 (call, batch) -> claimProducerIds(controller.clusterId(), batch));

@@ -118,7 +118,7 @@ final class MirrorTopics {
         return Map.of();
     }
 
-    private List<ApiMessageAndVersion> planTopic(
+    List<ApiMessageAndVersion> planTopic(
             String name, int partitions, short replicas, Map<String, String> settings) {
         CreatableTopic request =
                 new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);

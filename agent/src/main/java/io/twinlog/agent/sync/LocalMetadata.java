@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import java.util.UUID;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -74,6 +75,10 @@ final class LocalMetadata {
 
     Seen seen() {
         return seen;
+    }
+
+    Optional<TopicImage> topic(UUID id) {
+        return Optional.ofNullable(seen.image().topics().getTopic(LinkView.kafkaId(id)));
     }
 
     /** Blocks until this broker has all that its controller had committed. */

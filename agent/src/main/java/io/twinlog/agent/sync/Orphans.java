@@ -62,8 +62,8 @@ final class Orphans {
      * Kafka cannot take partitions from a topic, so a topic with too many is dropped whole, to be copied again. Its
      * other partitions must first have given their suffixes to quarantine.
      */
-    List<Suffix> remove(Link link, TopicPlan plan, boolean dryRun) {
-        List<TopicSpec> dropped = Stream.concat(plan.orphans().stream(), plan.oversized().stream())
+    List<Suffix> remove(Link link, List<TopicSpec> neverGot, TopicPlan plan, boolean dryRun) {
+        List<TopicSpec> dropped = Stream.concat(neverGot.stream(), plan.oversized().stream())
                 .toList();
         if (dropped.isEmpty()) {
             return List.of();

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param oversized copies with partitions that the writer does not have, as the writer has them
  * @param weaker the names of the copies with fewer replicas than the writer's
  * @param unknownSettings the writer's settings that the standby's Kafka release does not know
+ * @param inheritance the writer's defaults among the copies' settings
  */
 public record TopicPlan(
         List<TopicSpec> changes,
@@ -30,7 +31,10 @@ public record TopicPlan(
         Set<String> recreated,
         List<TopicSpec> oversized,
         Set<String> weaker,
-        Set<String> unknownSettings) {
+        Set<String> unknownSettings,
+        Inheritance inheritance) {
+    public static final String HELD_REMEDY = "Finish the upgrade, or settle the writer's restore; "
+            + "or drop the copy with 'twinlog link accept-deletion --topic NAME' on the standby.";
 
     /**
      * @param shadows the link's shadows that the standby has, by name
@@ -38,15 +42,16 @@ public record TopicPlan(
      */
     public static TopicPlan between(
             LinkSpec link, Catalog writer, Catalog standby, Map<String, TopicSpec> shadows, Set<String> knownSettings) {
+        Map<String, String> inherited = TopicSettings.inherited(writer, standby);
         TopicPlan plan = new TopicPlan(
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new TreeSet<>(),
                 new ArrayList<>(),
                 new TreeSet<>(),
-                new TreeSet<>());
-        Map<String, String> inherited = TopicSettings.inherited(writer, standby);
-        Function<TopicSpec, Map<String, String>> settingsOf = source -> plan.settings(source, inherited, knownSettings);
+                new TreeSet<>(),
+                Inheritance.of(inherited, writer.topics()));
+        Function<TopicSpec, Map<String, String>> settingsOf = source -> plan.settings(source, standby, knownSettings);
         Twins twins = new Twins(writer.brokers(), standby.brokers());
         for (Shadow shadow : Shadow.values()) {
             writer.source(shadow).ifPresent(source -> {
@@ -88,10 +93,12 @@ public record TopicPlan(
         return plan;
     }
 
-    private Map<String, String> settings(TopicSpec source, Map<String, String> inherited, Set<String> known) {
-        Map<String, String> settings = new TreeMap<>(inherited);
+    private Map<String, String> settings(TopicSpec source, Catalog standby, Set<String> known) {
+        Map<String, String> settings = new TreeMap<>(inheritance.defaults());
         TopicSettings.shared(source.settings()).forEach((key, value) -> {
-            if (known.contains(key)) {
+            if (source.inherited().contains(key) && value.equals(standby.defaults().get(key))) {
+                settings.remove(key);
+            } else if (known.contains(key)) {
                 settings.put(key, value);
             } else {
                 unknownSettings.add(key);
@@ -138,18 +145,18 @@ public record TopicPlan(
             problems.add(new Problem(
                     "topic-deleted",
                     false,
-                    "The writer deleted " + Names.some(deleted)
-                            + "; the standby keeps its copy, which a failover would bring back.",
-                    "Run 'twinlog link accept-deletion --topic NAME' on the standby to drop the copy."));
+                    "The writer does not have " + Names.some(deleted)
+                            + "; the standby cannot set its copy aside yet, so a failover would bring it back.",
+                    HELD_REMEDY));
         }
         if (!recreated.isEmpty()) {
             problems.add(
                     new Problem(
                             "topic-recreated",
                             true,
-                            "The writer deleted " + Names.some(recreated)
-                                    + " and created it again; the standby keeps the old copy and does not mirror the new topic.",
-                            "Run 'twinlog link accept-deletion --topic NAME' on the standby to drop the copy and mirror the new topic."));
+                            "The writer has another " + Names.some(recreated)
+                                    + "; the standby cannot set its old copy aside yet, and does not mirror the new topic.",
+                            HELD_REMEDY));
         }
         if (!weaker.isEmpty()) {
             problems.add(

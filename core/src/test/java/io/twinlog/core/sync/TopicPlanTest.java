@@ -62,6 +62,20 @@ class TopicPlanTest {
     }
 
     @Test
+    void aDefaultThatCrossedOverDoesNotComeBackAsASetting() {
+        Map<String, String> week = Map.of("retention.ms", "7");
+        Map<String, String> day = Map.of("retention.ms", "1");
+        for (Map<String, String> chosen : List.of(Map.<String, String>of(), week)) {
+            Catalog east = new Catalog(List.of(topic(1, 1, chosen)), List.of(), week, 3);
+            TopicPlan there = plan(east, new Catalog(List.of(), List.of(), day, 3));
+            Catalog west = new Catalog(there.changes(), List.of(), day, 3);
+
+            assertThat(west.topics().get(0).settings()).isEqualTo(week);
+            assertThat(plan(there.inheritance().mark(west, id -> true), east).changes()).isEmpty();
+        }
+    }
+
+    @Test
     void fewerReplicasAndUnknownSettingsAreNamed() {
         TopicPlan plan = plan(
                 catalog(topic(1, 1, Map.of("later.setting", "x"))), new Catalog(List.of(), List.of(), Map.of(), 2));

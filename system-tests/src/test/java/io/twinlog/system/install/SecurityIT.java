@@ -73,6 +73,7 @@ class SecurityIT {
             "Status",
             "FollowFlip",
             "ReadHistory",
+            "ListDeletedTopics",
             "ListQuarantine",
             "ReadQuarantine",
             "ListReads");
@@ -84,6 +85,7 @@ class SecurityIT {
             "StartFlip",
             "ContinueAlone",
             "AcceptDeletion",
+            "RestoreTopic",
             "PurgeQuarantine",
             "NoteReplay");
 
