@@ -1,6 +1,6 @@
 package io.twinlog.mirror;
 
-import io.twinlog.lab.Installation;
+import io.twinlog.lab.sandbox.Installation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
