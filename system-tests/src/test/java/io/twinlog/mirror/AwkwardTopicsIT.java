@@ -224,8 +224,6 @@ class AwkwardTopicsIT {
     }
 
     private static long committed(TopicPartition partition) {
-        return west.admin(admin -> admin.listConsumerGroupOffsets("g").partitionsToOffsetAndMetadata())
-                .get(partition)
-                .offset();
+        return west.committed("g", partition).offset();
     }
 }

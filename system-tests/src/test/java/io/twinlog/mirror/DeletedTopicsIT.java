@@ -161,8 +161,7 @@ class DeletedTopicsIT {
         for (Site site : List.of(west, east)) {
             eventually().untilAsserted(() -> assertThat(site.read(RESTORED)).isEqualTo(expected));
             assertThat(site.setting(RESTORED.topic(), "max.message.bytes").value()).isEqualTo("5000");
-            eventually().untilAsserted(() -> assertThat(site.admin(admin -> admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata()))
-                    .containsEntry(RESTORED, new OffsetAndMetadata(30, "note")));
+            eventually().untilAsserted(() -> assertThat(site.committed("billing", RESTORED)).isEqualTo(new OffsetAndMetadata(30, "note")));
         }
         assertThat(kept(west, "orders").isMissingNode()).isTrue();
     }

@@ -3,6 +3,7 @@ package io.twinlog.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Node;
@@ -220,6 +221,10 @@ record Site(Sandbox sandbox, String name) {
     ConfigEntry setting(String topic, String name) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         return admin(admin -> admin.describeConfigs(List.of(resource)).all()).get(resource).get(name);
+    }
+
+    OffsetAndMetadata committed(String group, TopicPartition partition) {
+        return admin(admin -> admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).get(partition);
     }
 
     void deleteBefore(TopicPartition partition, long offset) {
