@@ -50,7 +50,7 @@
   <build>
     <plugins>
       <plugin>
-        <!-- An older Java client, kept off the class path: it runs in a process of its own. -->
+        <!-- Older Java clients, kept off the class path: each runs in a process of its own. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
         <executions>
@@ -64,14 +64,28 @@
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-clients</artifactId>
                   <version>3.9.1</version>
+                  <destFileName>java_3_9.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>3.4.1</version>
+                  <destFileName>java_3_4.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>2.8.2</version>
+                  <destFileName>java_2_8.jar</destFileName>
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.slf4j</groupId>
                   <artifactId>slf4j-api</artifactId>
                   <version>1.7.36</version>
+                  <destFileName>slf4j-api.jar</destFileName>
                 </artifactItem>
               </artifactItems>
-              <outputDirectory>${project.build.directory}/older-client</outputDirectory>
+              <outputDirectory>${project.build.directory}/older-clients</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -4,24 +4,11 @@ The twin of JavaApplication.java, which describes the arguments and the lines.
 """
 
 import logging
-import os
-import sys
-import threading
 import time
 from itertools import count
-from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer
-
-PARTITIONS = 6
-PAUSE_S = 0.02
-Settings = dict[str, Any]
-output = threading.Lock()
-
-
-def say(*words: object) -> None:
-    with output:
-        print(time.time_ns() // 1_000_000, *words, flush=True)
+from lines import PARTITIONS, PAUSE_S, Settings, run, say
 
 
 class MetadataRequests(logging.Handler):
@@ -96,15 +83,5 @@ def consume(name: str, settings: Settings) -> None:
             say_record("read", message)
 
 
-def main() -> None:
-    name = sys.argv[1]
-    settings: Settings = dict(argument.split("=", 1) for argument in sys.argv[2:])
-    threading.excepthook = lambda crash: say("failed", crash.thread, repr(crash.exc_value))
-    for role in (produce, transact, consume):
-        threading.Thread(target=role, args=(name, settings), daemon=True).start()
-    sys.stdin.read()
-    os._exit(0)
-
-
 if __name__ == "__main__":
-    main()
+    run(produce, transact, consume)

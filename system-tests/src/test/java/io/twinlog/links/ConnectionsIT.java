@@ -64,7 +64,7 @@ class ConnectionsIT {
                 "--standby-witness=" + sandbox.west().witnessUrl(),
                 "--exclude-principals=%s|%s".formatted(User.OPERATOR.login(), User.MONITOR.login()));
         try (Admin admin = Admin.create(
-                sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()))) {
+                sandbox.clientSettings(sandbox.east().direct()))) {
             admin.createTopics(List.of(new NewTopic(PAYMENTS.topic(), 1, (short) 3)))
                     .all()
                     .get();
@@ -122,12 +122,12 @@ class ConnectionsIT {
 
     private static KafkaProducer<String, String> producer() {
         return new KafkaProducer<>(
-                sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()),
+                sandbox.clientSettings(sandbox.east().direct()),
                 new StringSerializer(),
                 new StringSerializer());
     }
 
     private static Admin standby() {
-        return Admin.create(sandbox.clientSettings(User.OPERATOR, sandbox.west().direct()));
+        return Admin.create(sandbox.clientSettings(sandbox.west().direct()));
     }
 }

@@ -60,12 +60,28 @@ final class Application implements AutoCloseable {
                 == 1 + 3 * JavaApplication.PARTITIONS;
     }
 
+    void noteStuckSince(long timeMs) {
+        List<String> working = lines("sent", "read", "committed").stream()
+                .filter(line -> line.timeMs() > timeMs)
+                .map(Line::activity)
+                .distinct()
+                .toList();
+        note(new Line(timeMs, "failed", List.of("stuck, but for", working.toString())));
+    }
+
+    private void note(Line line) {
+        lines.add(line);
+        if (line.event().equals("failed") || line.event().equals("aborted")) {
+            System.out.println(client + " " + line);
+        }
+    }
+
     private void listen() {
         try (BufferedReader output = process.inputReader()) {
             output.lines()
                     .map(line -> List.of(line.split(" ")))
                     .filter(words -> words.size() > 1 && words.get(0).matches("\\d{13}"))
-                    .forEach(words -> lines.add(
+                    .forEach(words -> note(
                             new Line(Long.parseLong(words.get(0)), words.get(1), words.subList(2, words.size()))));
         } catch (IOException | UncheckedIOException e) {
             // Closing the application closes its output too.

@@ -12,11 +12,20 @@ enum Client {
     JAVA(List.of()),
     JAVA_CONSUMER_PROTOCOL(List.of("group.protocol=consumer")),
     JAVA_3_9(List.of()),
-    LIBRDKAFKA(List.of());
+    JAVA_3_4(List.of()),
+    JAVA_2_8(List.of("enable.idempotence=true")),
+    LIBRDKAFKA(List.of()),
+    KAFKA_PYTHON(List.of()),
+    AIOKAFKA(List.of()),
+    KAFKAJS(List.of());
 
     private static final Path ROOT = Path.of(System.getProperty("twinlog.root"));
     private static final Path MODULE = ROOT.resolve("system-tests");
     private static final Path PYTHON = ROOT.resolve(".tools/python/bin/python");
+    /** The served builds of these libraries and of librdkafka's binding need different Pythons. */
+    private static final Path OLDER_PYTHON = ROOT.resolve(".tools/python-clients/bin/python");
+
+    private static final Path NODE = MODULE.resolve("src/test/node");
 
     private final List<String> settings;
 
@@ -24,9 +33,14 @@ enum Client {
         this.settings = settings;
     }
 
-    /** The script .ci/run installs librdkafka. */
+    /** The script .ci/run installs those that are not Java's. */
     boolean isInstalled() {
-        return this != LIBRDKAFKA || Files.isExecutable(PYTHON);
+        return switch (this) {
+            case LIBRDKAFKA -> Files.isExecutable(PYTHON);
+            case KAFKA_PYTHON, AIOKAFKA -> Files.isExecutable(OLDER_PYTHON);
+            case KAFKAJS -> Files.isDirectory(NODE.resolve("node_modules"));
+            default -> true;
+        };
     }
 
     String application() {
@@ -45,10 +59,12 @@ enum Client {
         List<String> command = new ArrayList<>(
                 switch (this) {
                     case LIBRDKAFKA -> python("application.py");
-                    case JAVA_3_9 ->
-                        java(MODULE.resolve("target/test-classes")
-                                + File.pathSeparator
-                                + MODULE.resolve("target/older-client/*"));
+                    case KAFKA_PYTHON, AIOKAFKA -> python(OLDER_PYTHON, application() + "_application.py");
+                    case KAFKAJS -> List.of("node", NODE.resolve("application.js").toString());
+                    case JAVA_3_9, JAVA_3_4, JAVA_2_8 ->
+                        java(String.join(File.pathSeparator, MODULE.resolve("target/test-classes").toString(),
+                                MODULE.resolve("target/older-clients/" + application() + ".jar").toString(),
+                                MODULE.resolve("target/older-clients/slf4j-api.jar").toString()));
                     case JAVA, JAVA_CONSUMER_PROTOCOL -> java(System.getProperty("java.class.path"));
                 });
         command.addAll(List.of(application(), "bootstrap.servers=" + bootstrapServers));
@@ -58,8 +74,12 @@ enum Client {
     }
 
     static List<String> python(String script) {
+        return python(PYTHON, script);
+    }
+
+    private static List<String> python(Path interpreter, String script) {
         return List.of(
-                PYTHON.toString(),
+                interpreter.toString(),
                 MODULE.resolve("src/test/python").resolve(script).toString());
     }
 

@@ -2,6 +2,7 @@ package io.twinlog.system.clients;
 
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -52,6 +53,7 @@ class FlipTimes {
         command.run();
         System.out.printf("%s: the command took %d ms%n", name, System.currentTimeMillis() - start);
         fleet.awaitWork();
+        fleet.applications.values().forEach(one -> assertThat(one.lines("failed")).as("%s", one.client).isEmpty());
         Thread.sleep(Math.max(0, start + WATCHED.toMillis() - System.currentTimeMillis()));
         for (Application application : fleet.applications.values()) {
             System.out.printf(

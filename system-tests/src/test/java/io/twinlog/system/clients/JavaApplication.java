@@ -1,5 +1,8 @@
 package io.twinlog.system.clients;
 
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -86,6 +89,9 @@ public final class JavaApplication {
                 }
                 producer.commitTransaction();
                 say("committed", number);
+            } catch (ProducerFencedException | OutOfOrderSequenceException | AuthorizationException fatal) {
+                // As the loop in KafkaProducer's own documentation takes them.
+                throw fatal;
             } catch (KafkaException failure) {
                 producer.abortTransaction();
                 say("aborted", number, failure);

@@ -5,6 +5,8 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.Admin;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -40,6 +42,7 @@ class RunningClientsIT {
     private long lineCutMs;
     private long killedMs;
     private long failbackMs;
+    private final Set<Client> committing = new HashSet<>();
     private final Map<String, List<Stored>> logs = new HashMap<>();
 
     @BeforeAll
@@ -62,6 +65,7 @@ class RunningClientsIT {
         fleet.awaitWork();
 
         sandbox.heal(WEST);
+        noteStoredCommits();
         sandbox.start(WEST);
         sandbox.twinlog(WEST, "rejoin");
         failbackMs = System.currentTimeMillis();
@@ -74,12 +78,63 @@ class RunningClientsIT {
         }
     }
 
+    /** Which groups come to have a stored commit beyond what they had read just after the failover. */
+    private void noteStoredCommits() {
+        long failedOverMs = System.currentTimeMillis();
+        fleet.awaitWork();
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            Await.within(Duration.ofSeconds(30), () -> {
+                fleet.applications.values().stream()
+                        .filter(application -> hasCommittedSince(admin, application, failedOverMs))
+                        .forEach(application -> committing.add(application.client));
+                return committing.size() == fleet.applications.size();
+            });
+        }
+    }
+
+    private static boolean hasCommittedSince(Admin admin, Application application, long timeMs) {
+        Map<TopicPartition, Long> firstRead = application.lines("read").stream()
+                .filter(line -> line.timeMs() > timeMs)
+                .map(Line::stored)
+                .collect(Collectors.toMap(
+                        read -> new TopicPartition(read.topic(), read.partition()), Stored::offset, Math::min));
+        var stored = admin.listConsumerGroupOffsets(application.client.application())
+                .partitionsToOffsetAndMetadata()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        return !firstRead.isEmpty()
+                && firstRead.entrySet().stream()
+                        .allMatch(read -> stored.containsKey(read.getKey())
+                                && stored.get(read.getKey()).offset() > read.getValue());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noApplicationFailsOrIsStuck(Client client) {
+        assertThat(application(client).lines("failed")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noSwitchoverAbortsATransaction(Client client) {
+        assertThat(application(client).lines("aborted"))
+                .allMatch(line -> line.timeMs() > killedMs && line.timeMs() < failbackMs);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void commitsAfterAFailoverAreStored(Client client) {
+        assertThat(committing).contains(application(client).client);
+    }
+
     @Test
-    void checkNamesTheOneLibraryThatIsTooOld() {
+    void checkNamesTheLibrariesThatAreTooOld() {
         assertThat(sandbox.run(EAST, "check").json().path("problems"))
                 .filteredOn(problem -> problem.path("code").asText().equals("old-clients"))
                 .isNotEmpty()
-                .allMatch(problem -> problem.path("text").asText().contains("apache-kafka-java 3.9.1"));
+                .anyMatch(problem -> problem.path("text").asText().contains("apache-kafka-java 3.9.1"))
+                .noneMatch(problem -> problem.path("text").asText().matches(".*(java 4\\.|confluent|librdkafka).*"));
     }
 
     @AfterAll
@@ -144,7 +199,7 @@ class RunningClientsIT {
     }
 
     private Application application(Client client) {
-        assumeTrue(client.isInstalled(), "run .ci/run once to install librdkafka");
+        assumeTrue(client.isInstalled(), "run .ci/run once to install this library");
         return fleet.applications.get(client);
     }
 

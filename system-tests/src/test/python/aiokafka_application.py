@@ -1,0 +1,56 @@
+"""The twin of JavaApplication.java on aiokafka."""
+
+import asyncio
+from itertools import count
+
+from aiokafka import AIOKafkaConsumer, AIOKafkaProducer  # type: ignore[import-not-found]
+from aiokafka.errors import KafkaError  # type: ignore[import-not-found]
+from lines import PARTITIONS, PAUSE_S, Settings, run, say
+
+
+async def produce(name: str, settings: Settings) -> None:
+    producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), enable_idempotence=True)
+    await producer.start()
+    for number in count():
+        sending = [await producer.send(f"{name}-events", b"%d" % number, partition=p) for p in range(PARTITIONS)]
+        for at in await asyncio.gather(*sending):
+            say("sent", at.topic, at.partition, at.offset, number)
+        await asyncio.sleep(PAUSE_S)
+
+
+async def transact(name: str, settings: Settings) -> None:
+    producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), transactional_id=name)
+    await producer.start()
+    for number in count():
+        try:
+            await producer.begin_transaction()
+            for partition in range(PARTITIONS):
+                await producer.send_and_wait(f"{name}-transfers", b"%d" % number, partition=partition)
+            await producer.commit_transaction()
+            say("committed", number)
+        except KafkaError as failure:
+            await producer.abort_transaction()
+            say("aborted", number, repr(failure))
+        await asyncio.sleep(PAUSE_S)
+
+
+async def consume(name: str, settings: Settings) -> None:
+    consumer = AIOKafkaConsumer(
+        f"{name}-events",
+        f"{name}-transfers",
+        bootstrap_servers=settings["bootstrap.servers"].split(","),
+        group_id=name,
+        auto_offset_reset="earliest",
+        isolation_level="read_committed",
+    )
+    await consumer.start()
+    async for record in consumer:
+        say("read", record.topic, record.partition, record.offset, record.value.decode())
+
+
+if __name__ == "__main__":
+    run(
+        lambda name, settings: asyncio.run(produce(name, settings)),
+        lambda name, settings: asyncio.run(transact(name, settings)),
+        lambda name, settings: asyncio.run(consume(name, settings)),
+    )
