@@ -59,12 +59,14 @@ final class Markers {
 
     private final Broker broker;
     private final Coordinator coordinator;
+    private final DecidedCommits decisions;
     private final MarkerGate<Decided> gate =
             new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated, this::bearsOn);
     private final Map<UUID, LinkVersion> finalPoints = new ConcurrentHashMap<>();
     private final ThreadLocal<Boolean> sending = ThreadLocal.withInitial(() -> false);
 
-    Markers(Broker broker, Coordinator coordinator) {
+    Markers(Broker broker, Coordinator coordinator, DecidedCommits decisions) {
+        this.decisions = decisions;
         this.broker = broker;
         this.coordinator = coordinator;
     }
@@ -99,11 +101,15 @@ final class Markers {
         boolean commit = decided.result() == TransactionResult.COMMIT;
         Ending<Decided> ending = new Ending<>(
                 transaction.transactionalId(), links, commit, coordinator.isLoadingOnThisThread(), decided);
+        if (commit && ending.resumed()) {
+            decisions.resumed(transaction);
+        }
         coordinator.steadily(() -> isCurrent(decided) && gate.admit(ending) && send(decided));
         return true;
     }
 
     void transitioned(TransactionMetadata transaction) {
+        decisions.transitioned(transaction);
         if (transaction.state() == TransactionState.COMPLETE_COMMIT
                 || transaction.state() == TransactionState.COMPLETE_ABORT) {
             gate.forget(transaction.transactionalId(), decided -> decided.transaction() == transaction);

@@ -1,5 +1,9 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.PartitionLag;
+import java.util.List;
+import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
@@ -16,13 +20,18 @@ public final class RecoveryPoints implements Component {
     private final WriterPoints writer;
     private final ReplicaCoverage coverage;
     private final StandbyPoints standby;
+    private final BrokerBeats beats;
 
     public RecoveryPoints(Broker broker) {
         Coordinator coordinator = new Coordinator(broker);
-        markers = new Markers(broker, coordinator);
+        DecidedCommits decided = new DecidedCommits(coordinator);
+        markers = new Markers(broker, coordinator, decided);
         writer = new WriterPoints(broker);
         coverage = new ReplicaCoverage(broker);
-        standby = new StandbyPoints(broker, coverage);
+        SafeEffects effects = new SafeEffects(broker);
+        standby = new StandbyPoints(broker, coverage, effects);
+        beats = new BrokerBeats(broker, coordinator, decided, coverage, effects);
+        beats.serve();
         new CoordinatorCalls(broker, coordinator, markers).serve();
         new LeaderCalls(broker, coverage).serve();
         new MarkerFence(broker).install();
@@ -30,8 +39,14 @@ public final class RecoveryPoints implements Component {
         Admission admission = new Admission(broker, coordinator);
         new CommitAdmission(broker, admission).install();
         broker.provide(Coverage.class, coverage);
+        broker.provide(Effects.class, effects);
         broker.provide(TransactionOwners.class, admission);
         PointHooks.install(markers, admission, new ReaderHold(coverage));
+    }
+
+    /** To call on the standby's driver, and it blocks. Each linked partition's lag in time, by topic and index. */
+    public List<PartitionLag> lags(Link link) {
+        return standby.lags(link);
     }
 
     @Override
@@ -49,6 +64,7 @@ public final class RecoveryPoints implements Component {
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         if (delta.configsDelta() != null) {
             coverage.wakeReaders();
+            beats.linksChanged(view);
         }
         if (delta.topicsDelta() != null) {
             coverage.replicasChanged();

@@ -1,5 +1,12 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.point.PointCalls.LogEnds;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.report.PartitionLag;
+import java.util.Set;
+import java.util.Optional;
+import io.twinlog.core.beat.KeptUntil;
+import io.twinlog.core.beat.BeatFollower;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
@@ -44,11 +51,13 @@ final class StandbyPoints {
 
     private final Broker broker;
     private final ReplicaCoverage coverage;
+    private final SafeEffects effects;
     private final Loop loop;
     /** By link ID. Only the loop uses it. */
     private final Map<UUID, Following> following = new HashMap<>();
 
-    StandbyPoints(Broker broker, ReplicaCoverage coverage) {
+    StandbyPoints(Broker broker, ReplicaCoverage coverage, SafeEffects effects) {
+        this.effects = effects;
         this.broker = broker;
         this.coverage = coverage;
         this.loop = broker.threads().loop("point");
@@ -61,7 +70,13 @@ final class StandbyPoints {
                 .serveOnDriverAsync(
                         Steps.AdoptFinalPoint.class,
                         Access.NODE,
-                        (call, caller) -> step(call.link(), follower -> follower.adopt(call.point())));
+                        (call, caller) -> step(call.link(), each -> each.points.adopt(call.point())));
+        broker.calls()
+                .serveOnDriverAsync(
+                        KeptUntil.AskKeptUntil.class,
+                        Access.NODE,
+                        (call, caller) -> CompletableFuture.supplyAsync(
+                                () -> keptUntil(broker.view().chosen(call.link())), loop));
         broker.health().register(this::report);
         loop.schedule(LOG_INTERVAL, this::logStages);
     }
@@ -69,7 +84,7 @@ final class StandbyPoints {
     private void logStages() {
         loop.schedule(LOG_INTERVAL, this::logStages);
         following.values().forEach(each -> {
-            PointFollower.Progress progress = each.follower.progress();
+            PointFollower.Progress progress = each.points.progress();
             Duration age = progress.age();
             if (age != null && age.toMillis() > SLOW_MS) {
                 LOG.info(
@@ -84,13 +99,19 @@ final class StandbyPoints {
 
     void onMetadata() {
         loop.execute(() -> {
-            following.values().removeIf(each -> each.link() == null);
+            following.values().removeIf(each -> {
+                boolean ended = each.link() == null;
+                if (ended) {
+                    effects.keptUntil(each.last, each.beats.keptUntilNanos());
+                }
+                return ended;
+            });
             broker.view().links().forEach(this::follower);
         });
     }
 
     /** Null if this broker does not follow the link's points. */
-    private @Nullable PointFollower follower(Link link) {
+    private @Nullable Following follower(Link link) {
         Following now = following.get(link.spec().id());
         if (now == null || now.link() == null) {
             if (!broker.isDriver() || !link.phase().mirrors() || link.state().releasing()) {
@@ -98,17 +119,37 @@ final class StandbyPoints {
             }
             now = new Following(link);
             following.put(link.spec().id(), now);
-            now.follower.start();
+            now.points.start();
+            now.beats.run();
         }
-        return now.follower;
+        return now;
     }
 
-    private CompletableFuture<Done> step(LinkVersion at, Function<PointFollower, CompletableFuture<Done>> action)
+    private KeptUntil keptUntil(Link link) {
+        Following now = following.get(link.spec().id());
+        if (now != null) {
+            effects.keptUntil(now.last, now.beats.keptUntilNanos());
+        }
+        return effects.keptUntil(link);
+    }
+
+    List<PartitionLag> lags(Link link) {
+        return onLoop(link, each -> BeatHealth.lags(broker.view(), link, each.beats)).orElse(List.of());
+    }
+
+    /** Blocks. Empty if this broker does not follow the link. */
+    private <T> Optional<T> onLoop(Link link, Function<Following, T> read) {
+        return Futures.await(CompletableFuture.supplyAsync(
+                        () -> Optional.ofNullable(follower(link)).map(read), loop)
+                .orTimeout(STEP_LIMIT.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    private CompletableFuture<Done> step(LinkVersion at, Function<Following, CompletableFuture<Done>> action)
             throws InterruptedException {
         Link link = broker.awaitLink(at);
         return CompletableFuture.supplyAsync(
                         () -> {
-                            PointFollower follower = follower(link);
+                            Following follower = follower(link);
                             if (follower == null) {
                                 throw new NoAnswer(
                                         "broker " + broker.brokerId() + " does not follow link " + link.name());
@@ -119,8 +160,9 @@ final class StandbyPoints {
                 .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<Done> firstPoint(PointFollower follower) {
-        CompletableFuture<Done> first = follower.firstPoint();
+    private CompletableFuture<Done> firstPoint(Following each) {
+        PointFollower follower = each.points;
+        CompletableFuture<Done> first = follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
         loop.schedule(
                 STEP_LIMIT,
                 () -> first.completeExceptionally(
@@ -139,15 +181,11 @@ final class StandbyPoints {
         }
         report.figures().put("records_at_risk", coverage.recordsAtRisk(link));
         if (broker.isDriver()) {
-            Futures.await(CompletableFuture.runAsync(
-                            () -> {
-                                PointFollower follower = follower(link);
-                                if (follower != null) {
-                                    reportAge(follower, report);
-                                }
-                            },
-                            loop)
-                    .orTimeout(STEP_LIMIT.toNanos(), TimeUnit.NANOSECONDS));
+            onLoop(link, each -> {
+                reportAge(each.points, report);
+                BeatHealth.report(link, each.beats, each.points, keptUntil(link), report);
+                return Done.DONE;
+            });
             reportUnprotected(link, report);
         }
     }
@@ -204,14 +242,41 @@ final class StandbyPoints {
     }
 
     /** One generation of one link, for as long as this broker drives it. */
-    private final class Following implements Standby {
-        private final PointFollower follower;
+    private final class Following implements Standby, BeatFollower.Surroundings {
+        private final PointFollower points;
+        private final BeatFollower beats;
         private Link last;
         private boolean ended;
 
         Following(Link link) {
             last = link;
-            follower = new PointFollower(this, link.generation());
+            points = new PointFollower(this, link.generation());
+            beats = new BeatFollower(this, this, link);
+        }
+
+        @Override
+        public Set<Integer> liveBrokers() {
+            return broker.liveBrokers();
+        }
+
+        @Override
+        public boolean speaksBeats() {
+            return broker.view().protocol() >= ProtocolVersion.THIRD;
+        }
+
+        @Override
+        public void transactionLogs(long askedAtNanos, @Nullable LogEnds ends) {
+            points.measure(askedAtNanos, ends);
+        }
+
+        @Override
+        public @Nullable Long commitsKeptUntilNanos() {
+            return points.keptUntilNanos();
+        }
+
+        @Override
+        public void deletedEarly(Set<PartitionId> partitions) {
+            BeatHealth.recordEarlyDeletion(broker, last, points.describe(partitions));
         }
 
         @Override

@@ -51,17 +51,17 @@ final class WriterPoints {
     }
 
     private CompletableFuture<PointDelta> take(TakePoint call) {
-        Link link = writing(call.link(), call.linkId(), call.generation());
+        Link link = writing(broker.view(), call.link(), call.linkId(), call.generation());
         return Round.take(new Cluster(link), link.at(), UUID.randomUUID(), call);
     }
 
     private CompletableFuture<LogEnds> logEnds(ReadLogEnds call) {
-        Link link = writing(call.link(), call.linkId(), call.generation());
+        Link link = writing(broker.view(), call.link(), call.linkId(), call.generation());
         return Round.logEnds(new Cluster(link), link.at(), UUID.randomUUID());
     }
 
-    private Link writing(String name, UUID id, int generation) {
-        Link link = broker.view().link(name);
+    static Link writing(LinkView view, String name, UUID id, int generation) {
+        Link link = view.link(name);
         if (link == null
                 || !link.spec().id().equals(id)
                 || link.generation() != generation

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public record KeptUntil(@Nullable Long ageMs, @Nullable Long wallMs) {
     public static final KeptUntil UNKNOWN = new KeptUntil(null, null);
 
+    /** The name of {@code ageMs} among the figures of a status. */
+    public static final String FIGURE = "kept_age_ms";
+
     /** To the standby's driver, which answers at once, also during and after the promotion. */
     public record AskKeptUntil(String link) implements Call<KeptUntil> {}
 }

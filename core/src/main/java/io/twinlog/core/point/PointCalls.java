@@ -112,7 +112,7 @@ public interface PointCalls {
         }
     }
 
-    /** From the standby's driver to the writer's, to tell the point's age. Nobody is held. */
+    /** From the driver of a standby on release 0.2 to the writer's, to tell the point's age. Later ones take beats. */
     record ReadLogEnds(String link, UUID linkId, int generation) implements Call<LogEnds> {}
 
     /** @param inFlightMs for how long the oldest commit that is not in these transaction logs has been in flight */

@@ -40,7 +40,7 @@ final class PointFinder {
     private static final Duration PAUSE_PER_ENTRY = Duration.ofNanos(50_000);
 
     private final Standby standby;
-    private final AgeGauge gauge;
+    private final PointAge pointAge;
     private final Clearances clearances = new Clearances();
     private final Set<Integer> asking = new HashSet<>();
     /** Partitions that the sweep could not read on in. */
@@ -56,8 +56,8 @@ final class PointFinder {
     private int slice;
     private Duration interval = PointFollower.INTERVAL;
 
-    PointFinder(Standby standby, AgeGauge gauge) {
-        this.gauge = gauge;
+    PointFinder(Standby standby, PointAge pointAge) {
+        this.pointAge = pointAge;
         this.standby = standby;
         this.slicedAtNanos = standby.loop().nanos();
     }
@@ -167,7 +167,7 @@ final class PointFinder {
         private final Link link;
         private final StoredPoint point;
         private final Layout layout = standby.layout();
-        private final PointKeeper.@Nullable Freshness fresh = gauge.freshness();
+        private final PointKeeper.@Nullable Freshness fresh = pointAge.freshness();
         private final Stages stages = new Stages(standby.loop()::nanos);
         private final Map<PartitionId, Stretch> stretches = new HashMap<>();
         private final Set<PartitionId> asked = new HashSet<>();

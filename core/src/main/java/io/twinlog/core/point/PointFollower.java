@@ -70,7 +70,7 @@ public final class PointFollower {
 
     private final Standby standby;
     private final PointFinder finder;
-    private final AgeGauge gauge;
+    private final PointAge pointAge;
     private final RoundSchedule schedule;
     private final CompletableFuture<Done> firstPoint = new CompletableFuture<>();
     private PointKeeper keeper;
@@ -89,9 +89,9 @@ public final class PointFollower {
         this.standby = standby;
         long now = standby.loop().nanos();
         boolean resume = standby.stored().generation() == generation;
-        this.gauge = new AgeGauge(standby);
-        this.finder = new PointFinder(standby, gauge);
-        this.schedule = new RoundSchedule(standby, finder, gauge);
+        this.pointAge = new PointAge(standby);
+        this.finder = new PointFinder(standby, pointAge);
+        this.schedule = new RoundSchedule(standby, finder, pointAge);
         this.keeper = new PointKeeper(standby, resume, now, () -> firstPoint.complete(Done.DONE));
         this.refreshedAtNanos = now - REFRESH.toNanos();
         this.sweptAtNanos = now;
@@ -105,7 +105,17 @@ public final class PointFollower {
     public void start() {
         ask();
         finder.run();
-        gauge.run();
+    }
+
+    /** Takes in where a beat found the writer's transaction logs; null if it did not. Without beats, rounds tell the age. */
+    public void measure(long askedAtNanos, PointCalls.@Nullable LogEnds ends) {
+        pointAge.add(askedAtNanos, ends);
+    }
+
+    /** The time before which the stored point keeps every acknowledged commit; null if that is not known. */
+    public @Nullable Long keptUntilNanos() {
+        PointKeeper.Freshness known = freshness();
+        return known == null ? null : known.allNanos();
     }
 
     /** Completes once a point of this generation is stored, and fails if a topic has yet to join it. */
@@ -163,13 +173,13 @@ public final class PointFollower {
     private PointKeeper.@Nullable Freshness freshness() {
         PointKeeper.Freshness ofRounds = keeper.stored();
         if (ofRounds != null) {
-            gauge.note(ofRounds);
+            pointAge.note(ofRounds);
         }
-        return gauge.freshness();
+        return pointAge.freshness();
     }
 
     private @Nullable String error() {
-        return Stream.of(lastError, writerClears ? gauge.lastError() : null, keeper.lastError(), finder.lastError())
+        return Stream.of(lastError, keeper.lastError(), finder.lastError())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);

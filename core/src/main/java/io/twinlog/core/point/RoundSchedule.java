@@ -34,7 +34,7 @@ final class RoundSchedule {
 
     private final Standby standby;
     private final PointFinder finder;
-    private final AgeGauge gauge;
+    private final PointAge age;
     private long endedAtNanos;
     private long lookedAtNanos;
     private long heldMs;
@@ -43,10 +43,10 @@ final class RoundSchedule {
     /** Copies of partitions that the writer has deleted. No round can mark them. */
     private Set<PartitionId> gone = Set.of();
 
-    RoundSchedule(Standby standby, PointFinder finder, AgeGauge gauge) {
+    RoundSchedule(Standby standby, PointFinder finder, PointAge age) {
         this.standby = standby;
         this.finder = finder;
-        this.gauge = gauge;
+        this.age = age;
         this.endedAtNanos = standby.loop().nanos();
         this.lookedAtNanos = endedAtNanos;
     }
@@ -73,7 +73,7 @@ final class RoundSchedule {
 
     /** With nobody committing there is nobody to spare. */
     boolean isResting() {
-        return sinceRound().compareTo(rest) < 0 && !gauge.isQuiet();
+        return sinceRound().compareTo(rest) < 0 && !age.isQuiet();
     }
 
     /** Why the finder needs a round now; null if it does not. */
@@ -86,7 +86,7 @@ final class RoundSchedule {
         if (finder.knot().compareTo(KNOT.plusMillis(heldMs)) > 0) {
             return Cause.KNOT;
         }
-        if (gauge.standstill().compareTo(STANDSTILL) > 0) {
+        if (age.standstill().compareTo(STANDSTILL) > 0) {
             return Cause.STANDSTILL;
         }
         boolean unswept = since.compareTo(PointFollower.SWEEP) >= 0 && !gone.containsAll(finder.unswept());

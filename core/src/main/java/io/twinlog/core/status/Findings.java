@@ -74,6 +74,20 @@ public record Findings(
                 Stream.concat(lags.stream(), missing).sorted(WORST_FIRST).toList(), figures, syncs, problems);
     }
 
+    /** Adds the times that the stream of positions gives, to the partitions that are being mirrored. */
+    public Findings timed(List<PartitionLag> times) {
+        Map<List<Object>, PartitionLag> byPartition = new HashMap<>();
+        times.forEach(time -> byPartition.put(List.of(time.topic(), time.partition()), time));
+        Stream<PartitionLag> timed = lags.stream().map(lag -> {
+            PartitionLag time = byPartition.get(List.<Object>of(lag.topic(), lag.partition()));
+            return time == null || lag.lagRecords() == null
+                    ? lag
+                    : new PartitionLag(
+                            lag.topic(), lag.partition(), lag.lagRecords(), time.arrivedMs(), time.lagMs(), time.keptMs());
+        });
+        return new Findings(timed.sorted(WORST_FIRST).toList(), figures, syncs, problems);
+    }
+
     public Findings withoutLagOf(Set<String> topics) {
         return new Findings(
                 lags.stream().filter(lag -> !topics.contains(lag.topic())).toList(), figures, syncs, problems);

@@ -121,13 +121,25 @@ final class SimStandby {
             clock.repeatWithin(300, () -> apply(retired ? Map.of() : attachments, seen));
             follower = new PointFollower(this, LINK.generation());
             clock.execute(follower::start);
+            clock.execute(this::beat);
+        }
+
+        /** The part of the stream of positions that the point uses. */
+        private void beat() {
+            long asked = clock.nanos();
+            clock.<PointCalls.LogEnds>call(ONE_WAY_MS, Duration.ofSeconds(3), writer::logEnds)
+                    .whenCompleteAsync(
+                            (ends, failure) -> {
+                                if (!retired) {
+                                    clock.schedule(PointFinder.BUSY_INTERVAL.minusNanos(clock.nanos() - asked), this::beat);
+                                    follower.measure(asked, ends);
+                                }
+                            },
+                            clock);
         }
 
         @Override
         public <R> CompletableFuture<R> call(Address to, Call<R> call, Duration timeout) {
-            if (call instanceof PointCalls.ReadLogEnds) {
-                return clock.call(ONE_WAY_MS, timeout, writer::logEnds);
-            }
             return call instanceof TakePoint take
                     ? clock.call(ONE_WAY_MS, timeout, () -> writer.take(take))
                     : clock.call(0, timeout, () -> CompletableFuture.completedFuture(serve(call)));

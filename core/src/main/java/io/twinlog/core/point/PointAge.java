@@ -17,9 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the point's age, by asking the writer where its transaction logs end and seeing when the point gets there. */
-final class AgeGauge {
-    private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
+/** Tells the point's age, by seeing when it gets to where each beat found the writer's transaction logs. */
+final class PointAge {
     private static final int MAX_READINGS = 64;
 
     private record Reading(long askedAtNanos, LogEnds ends) {}
@@ -28,51 +27,18 @@ final class AgeGauge {
     private final Deque<Reading> readings = new ArrayDeque<>();
     private @Nullable LogEnds last;
     private @Nullable Freshness fresh;
-    private @Nullable String lastError;
     private long movedAtNanos;
     private long movedToNanos;
     private boolean quiet;
 
-    AgeGauge(Standby standby) {
+    PointAge(Standby standby) {
         this.standby = standby;
         this.movedAtNanos = standby.loop().nanos();
-    }
-
-    /** Asks until {@link Standby#link()} is null. */
-    void run() {
-        Link link = standby.link();
-        if (link == null) {
-            return;
-        }
-        long now = standby.loop().nanos();
-        Duration interval = quiet ? PointFollower.INTERVAL : PointFinder.BUSY_INTERVAL;
-        if (link.spec().paused()) {
-            standby.loop().schedule(interval, this::run);
-            return;
-        }
-        standby.network()
-                .call(
-                        Address.peer(link.spec()),
-                        new ReadLogEnds(link.name(), link.spec().id(), link.generation()),
-                        CALL_LIMIT)
-                .whenCompleteAsync(
-                        (ends, failure) -> {
-                            standby.loop()
-                                    .schedule(interval.minusNanos(standby.loop().nanos() - now), this::run);
-                            lastError = failure == null ? null : Futures.message(failure);
-                            add(now, ends);
-                        },
-                        standby.loop());
     }
 
     /** Whether no transaction is under way on the writer, so that a hold would delay nobody. */
     boolean isQuiet() {
         return quiet;
-    }
-
-    @Nullable
-    String lastError() {
-        return lastError;
     }
 
     /** For how long the point has come no closer to keeping every commit. */
@@ -121,7 +87,7 @@ final class AgeGauge {
         }
     }
 
-    private void add(long askedAtNanos, @Nullable LogEnds ends) {
+    void add(long askedAtNanos, @Nullable LogEnds ends) {
         LogEnds before = last;
         last = ends;
         quiet = ends != null

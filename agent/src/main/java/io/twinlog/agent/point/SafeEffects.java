@@ -1,0 +1,129 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.core.beat.KeptUntil;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Effects;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.beat.BeatCalls.Safe;
+import io.twinlog.core.beat.BeatCalls.Source;
+import io.twinlog.core.beat.SafeOffsets;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.point.Mark;
+import io.twinlog.core.report.FlipReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What this broker has heard from the standby's driver, or found stored. What was once safe stays so. */
+final class SafeEffects implements Effects {
+    private record Heard(Source source, Map<PartitionId, Mark> offsets, Positions starts) {}
+
+    private record Kept(Source source, long untilNanos) {}
+
+    private final Broker broker;
+
+    /** By the link's name. */
+    private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+
+    private final Map<String, Kept> kept = new ConcurrentHashMap<>();
+
+    SafeEffects(Broker broker) {
+        this.broker = broker;
+    }
+
+    void hear(Source source, Safe safe) {
+        heard.compute(source.link(), (name, last) -> {
+            Map<PartitionId, Mark> offsets =
+                    new HashMap<>(last != null && last.source().equals(source) ? last.offsets() : Map.of());
+            safe.offsets().byPartition().forEach((log, mark) -> offsets.merge(log, mark, Mark::max));
+            return new Heard(source, offsets, safe.starts());
+        });
+        Long ageMs = safe.keptAgeMs();
+        if (ageMs != null) {
+            keep(new Kept(source, System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs)));
+        }
+    }
+
+    /** Takes in what this broker has found as the driver. */
+    void keptUntil(Link link, @Nullable Long nanos) {
+        if (nanos != null) {
+            keep(new Kept(followed(link), nanos));
+        }
+    }
+
+    KeptUntil keptUntil(Link link) {
+        Kept last = kept.get(link.name());
+        if (last == null || !last.source().equals(followed(link))) {
+            return KeptUntil.UNKNOWN;
+        }
+        long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last.untilNanos()) + 1;
+        return new KeptUntil(ageMs, System.currentTimeMillis() - ageMs);
+    }
+
+    private void keep(Kept next) {
+        kept.merge(
+                next.source().link(),
+                next,
+                (last, same) -> last.source().equals(next.source()) && last.untilNanos() - next.untilNanos() > 0 ? last : next);
+    }
+
+    @Override
+    public Predicate<Position> safeOffsets(Link link, PartitionId shadow) {
+        LinkView view = broker.view();
+        Optional<SafeOffsets> stored = stored(view, link);
+        // A standby becomes promotable only once they are stored, unless one of the clusters is too old for that.
+        boolean held = stored.isPresent()
+                || (link.phase() == Phase.REJOINING && broker.protocolWith(link) >= ProtocolVersion.THIRD);
+        if (!held || losesNothing(view, link)) {
+            return record -> true;
+        }
+        Mark safe = stored.map(offsets -> offsets.marks().byPartition().get(shadow))
+                .orElse(Mark.START)
+                .max(heard(link).map(last -> last.offsets().get(shadow)).orElse(Mark.START));
+        return record -> safe.covers(record.offset(), record.leaderEpoch());
+    }
+
+    @Override
+    public long startLimit(Link link, PartitionId partition) {
+        LinkView view = broker.view();
+        if (link.phase() == Phase.REJOINING || stored(view, link).isEmpty() || losesNothing(view, link)) {
+            return Long.MAX_VALUE;
+        }
+        return heard(link)
+                .map(last -> last.starts().get(partition))
+                .map(Position::offset)
+                .orElse(0L);
+    }
+
+    private Optional<Heard> heard(Link link) {
+        return Optional.ofNullable(heard.get(link.name()))
+                .filter(last -> last.source().equals(followed(link)));
+    }
+
+    private static Optional<SafeOffsets> stored(LinkView view, Link link) {
+        return view.attachment(link.name(), SafeOffsets.KEY, SafeOffsets.class)
+                .filter(offsets -> offsets.generation() == followed(link).generation());
+    }
+
+    /** Once promoted, that is the generation before the one that it writes. */
+    private static Source followed(Link link) {
+        return new Source(link.name(), link.spec().id(), link.state().localBand() - 1);
+    }
+
+    private static boolean losesNothing(LinkView view, Link link) {
+        Order order = link.state().order();
+        return link.phase() == Phase.PROMOTING
+                ? order != null && order.kind() == FlipReport.Kind.SWITCHOVER
+                : view.cuts(link).filter(cuts -> !cuts.lossy()).isPresent();
+    }
+}

@@ -1,0 +1,341 @@
+package io.twinlog.core.beat;
+
+import io.twinlog.core.call.Done;
+import java.util.concurrent.CompletableFuture;
+import io.twinlog.core.Futures;
+import io.twinlog.core.beat.BeatCalls.Beat;
+import io.twinlog.core.beat.BeatCalls.Report;
+import io.twinlog.core.beat.BeatCalls.ReportCopied;
+import io.twinlog.core.beat.BeatCalls.Safe;
+import io.twinlog.core.beat.BeatCalls.Source;
+import io.twinlog.core.beat.BeatCalls.TakeBeat;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.Mark;
+import io.twinlog.core.point.Marks;
+import io.twinlog.core.point.PointCalls.LogEnds;
+import io.twinlog.core.point.Standby;
+import io.twinlog.core.store.Json;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The standby's driver's end of the stream of positions, for one generation of one link. It asks the writer for one beat
+ * after another, and its own brokers for what they hold, and tells them what is safe. Runs on the loop.
+ */
+public final class BeatFollower {
+    private static final Duration BUSY_BEAT = Duration.ofMillis(100);
+    private static final Duration IDLE_BEAT = Duration.ofMillis(200);
+    private static final Duration BUSY_ASK = Duration.ofMillis(50);
+    private static final Duration IDLE_ASK = Duration.ofSeconds(1);
+
+    /** Where thousands of partitions change each time, calls grow rarer, and the driver's share of a core stays small. */
+    private static final long PAUSE_NANOS_PER_ROW = 10_000;
+
+    private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
+
+    /** Brokers hear of safe offsets at once. Storing them serves only a restart, and the log starts that wait for it. */
+    private static final Duration STORE_EVERY = Duration.ofSeconds(2);
+
+    private static final Duration STORE_FOR_STARTS = Duration.ofMillis(250);
+
+    /** What the stream needs beyond {@link Standby}. */
+    public interface Surroundings {
+        Set<Integer> liveBrokers();
+
+        /** Whether every node of this cluster knows the stream. */
+        boolean speaksBeats();
+
+        /** Tells the recovery point where the transaction logs ended; null if that is not known. */
+        void transactionLogs(long askedAtNanos, @Nullable LogEnds ends);
+
+        /** The loop's time before which the recovery point keeps every acknowledged commit; null if not known. */
+        @Nullable
+        Long commitsKeptUntilNanos();
+
+        /** These copies delete records although a failover may lose what was acknowledged before the deletion. */
+        void deletedEarly(Set<PartitionId> partitions);
+    }
+
+    /** Each is 0 for a copy that reaches the end of the latest beat. */
+    public record Lag(long arrivedMs, long replicatedMs, long keptMs) {}
+
+    /**
+     * @param beatAgeMs of the latest complete beat; null if there was none
+     * @param offsetsAgeMs a failover keeps the offset commits that are older; null if not known
+     * @param waitMs for how long offsets and log starts have to wait now
+     */
+    public record Progress(
+            @Nullable Long beatAgeMs, @Nullable Long offsetsAgeMs, long waitMs, @Nullable String lastError) {}
+
+    private final Standby standby;
+    private final Surroundings around;
+    private final Source source;
+    private final long startNanos;
+    private final Causes causes;
+    private final Received received = new Received();
+    private final Map<PartitionId, Extent> transactionLogs = new HashMap<>();
+    private final Map<Integer, Long> numbers = new HashMap<>();
+    private final Set<Integer> asking = new HashSet<>();
+    private final CompletableFuture<Done> established = new CompletableFuture<>();
+
+    private long copiedRows;
+    private long askedNanos;
+    private boolean askScheduled;
+    private boolean untold;
+    private boolean unsupported;
+    private @Nullable String lastError;
+
+    private @Nullable Map<PartitionId, Mark> stored;
+    private long storedUntilNanos = Track.UNDATED;
+    private long storedAtNanos = -STORE_EVERY.toNanos();
+    private boolean storing;
+
+    public BeatFollower(Standby standby, Surroundings around, Link link) {
+        this.standby = standby;
+        this.around = around;
+        source = new Source(link.name(), link.spec().id(), link.generation());
+        startNanos = standby.loop().nanos();
+        causes = new Causes(partition -> standby.stored().mark(partition) != null);
+    }
+
+    /** Asks for beats until {@link Standby#link()} is null. */
+    public void run() {
+        Link link = standby.link();
+        if (link == null) {
+            return;
+        }
+        unsupported |= !around.speaksBeats();
+        if (unsupported) {
+            established.complete(Done.DONE);
+        }
+        if (link.spec().paused() || !around.speaksBeats()) {
+            standby.loop().schedule(IDLE_BEAT, this::run);
+            return;
+        }
+        long asked = now();
+        standby.network()
+                .call(Address.peer(link.spec()), new TakeBeat(source, received.numbers()), CALL_LIMIT)
+                .whenCompleteAsync(
+                        (beat, failure) -> {
+                            long rows = failure == null ? rows(beat) : 0;
+                            Duration pause = rows > 0 || !causes.isAtRest() ? paced(BUSY_BEAT, rows) : IDLE_BEAT;
+                            standby.loop().schedule(pause.minusNanos(now() - asked), this::run);
+                            unsupported = failure != null && Futures.cause(failure) instanceof Unsupported;
+                            lastError = failure == null || unsupported ? null : Futures.message(failure);
+                            around.transactionLogs(startNanos + asked, failure == null ? take(beat, asked) : null);
+                            advance();
+                        },
+                        standby.loop());
+    }
+
+    /** Completes once safe offsets are stored, or a cluster proves too old to have the stream. */
+    public CompletableFuture<Done> established() {
+        return established.copy();
+    }
+
+    /** The loop's time of {@link KeptUntil}; null if this driver does not know it. */
+    public @Nullable Long keptUntilNanos() {
+        long until = causes.keptUntil(commitsUntil());
+        return until < 0 ? null : startNanos + until;
+    }
+
+    /** A backlog that was there from the start counts as no older than the stream. */
+    public Map<PartitionId, Lag> lags() {
+        Map<PartitionId, Lag> lags = new HashMap<>();
+        long now = now();
+        causes.tracks.all().forEach((partition, track) -> lags.put(
+                partition,
+                new Lag(
+                        millisSince(track.until(Stage.ARRIVED), now),
+                        millisSince(track.until(Stage.REPLICATED), now),
+                        millisSince(track.until(Stage.KEPT), now))));
+        return lags;
+    }
+
+    /** Null while either cluster is too old for the stream. */
+    public @Nullable Progress progress() {
+        long beat = causes.tracks.latestNanos();
+        long offsets = causes.offsets.safeUntil(beat);
+        return unsupported
+                ? null
+                : new Progress(
+                        beat < 0 ? null : millisSince(beat, now()),
+                        offsets < 0 ? null : millisSince(offsets, now()),
+                        millisSince(causes.protectedUntil(commitsUntil()), now()),
+                        lastError);
+    }
+
+    /** The partitions that have held offsets and log starts up for this long. */
+    public Set<PartitionId> holdingUp(Duration time) {
+        return causes.tracks.behindSince(causes.tracks.latestNanos() - time.toNanos(), causes::holdsUp);
+    }
+
+    private @Nullable LogEnds take(Beat beat, long asked) {
+        beat.reports().forEach((broker, report) -> received.add(broker, report.changes()));
+        if (!beat.isComplete()) {
+            lastError = beat.silent().isEmpty()
+                    ? "the writer's brokers disagree on who leads"
+                    : "the writer's brokers " + beat.silent() + " do not report";
+            return null;
+        }
+        Set<PartitionId> gone = new HashSet<>();
+        Map<PartitionId, Extent> changed = received.take(beat.reports().keySet(), gone);
+        causes.written(changed, gone, asked, now());
+        changed.forEach((partition, extent) -> {
+            if (Layout.isLog(partition, Shadow.TRANSACTIONS)) {
+                transactionLogs.put(partition, extent);
+            }
+        });
+        Map<PartitionId, Mark> marks = new HashMap<>();
+        transactionLogs.forEach((log, extent) -> marks.put(log, extent.mark()));
+        long commitMs =
+                beat.reports().values().stream().mapToLong(Report::commitMs).max().orElse(0);
+        return transactionLogs.values().stream().allMatch(Extent::isKnown)
+                ? new LogEnds(new Marks(marks), commitMs)
+                : null;
+    }
+
+    private void advance() {
+        Link link = standby.link();
+        if (link == null || !around.speaksBeats() || causes.tracks.latestNanos() < 0) {
+            return;
+        }
+        long until = causes.protectedUntil(commitsUntil());
+        untold |= causes.offsets.release(until);
+        store(link, until);
+        // A deletion waits for the offset commits before it too, as Streams purges what it has committed.
+        Set<PartitionId> early = causes.releaseStarts(Math.min(until, storedUntilNanos), now());
+        if (!early.isEmpty()) {
+            around.deletedEarly(early);
+        }
+        boolean busy = untold || !causes.isAtRest() || !causes.starts.safe().isEmpty();
+        long due = askedNanos + (busy ? paced(BUSY_ASK, copiedRows) : IDLE_ASK).toNanos() - now();
+        if (!askScheduled && (busy || due <= 0)) {
+            askScheduled = true;
+            standby.loop().schedule(Duration.ofNanos(Math.max(0, due)), this::askCopies);
+        }
+    }
+
+    /** Each broker is asked by itself, so that a silent one delays only what it leads. */
+    private void askCopies() {
+        askScheduled = false;
+        if (standby.link() == null) {
+            return;
+        }
+        askedNanos = now();
+        copiedRows = 0;
+        untold = false;
+        Layout layout = standby.layout();
+        Map<Integer, Map<PartitionId, Position>> starts = new HashMap<>();
+        causes.starts.safe().forEach((partition, start) -> {
+            Layout.Leader leader = layout.leader(partition);
+            starts.computeIfAbsent(leader == null ? -1 : leader.broker(), broker -> new HashMap<>())
+                    .put(partition, new Position(start, -1));
+        });
+        long kept = causes.keptUntil(commitsUntil());
+        Long keptAgeMs = kept < 0 ? null : millisSince(kept, now());
+        Marks offsets = new Marks(causes.offsets.safe());
+        for (int broker : around.liveBrokers()) {
+            if (asking.add(broker)) {
+                ask(broker, new Safe(offsets, new Positions(starts.getOrDefault(broker, Map.of())), keptAgeMs));
+            }
+        }
+        // Calls that are all still out would otherwise leave it to the next beat.
+        advanceSoon();
+    }
+
+    private void ask(int broker, Safe safe) {
+        standby.network()
+                .call(new Address.Broker(broker), new ReportCopied(source, numbers.get(broker), safe), CALL_LIMIT)
+                .whenCompleteAsync(
+                        (report, failure) -> {
+                            asking.remove(broker);
+                            if (failure == null) {
+                                takeCopies(broker, report.changes());
+                            }
+                            if (asking.isEmpty()) {
+                                advance();
+                            }
+                        },
+                        standby.loop());
+    }
+
+    private void advanceSoon() {
+        standby.loop().schedule(BUSY_ASK, () -> {
+            if (!asking.isEmpty()) {
+                advance();
+            }
+        });
+    }
+
+    private void takeCopies(int broker, BeatCalls.Changes changes) {
+        numbers.put(broker, changes.number());
+        copiedRows += changes.changed().byPartition().size();
+        changes.gone().forEach(causes.tracks::unreported);
+        changes.changed().byPartition().forEach((partition, copy) -> causes.copied(partition, copy, now()));
+    }
+
+    private void store(Link link, long keptUntil) {
+        Map<PartitionId, Mark> safe = causes.offsets.safe();
+        long until = causes.offsets.safeUntil(causes.tracks.latestNanos());
+        if (safe.equals(stored)) {
+            storedUntilNanos = until;
+            return;
+        }
+        Duration every = causes.starts.isEmpty() && stored != null ? STORE_EVERY : STORE_FOR_STARTS;
+        if (storing || keptUntil < 0 || until < 0 || now() - storedAtNanos < every.toNanos()) {
+            return;
+        }
+        storing = true;
+        storedAtNanos = now();
+        String json = Json.write(new SafeOffsets(source.generation(), new Marks(safe)));
+        standby.network()
+                .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, Map.of(SafeOffsets.KEY, json)), CALL_LIMIT)
+                .whenCompleteAsync(
+                        (committed, failure) -> {
+                            storing = false;
+                            if (failure == null && committed.applied()) {
+                                established.complete(Done.DONE);
+                                stored = safe;
+                                storedUntilNanos = until;
+                            }
+                        },
+                        standby.loop());
+    }
+
+    private long commitsUntil() {
+        Long nanos = around.commitsKeptUntilNanos();
+        return nanos == null ? Track.UNDATED : nanos - startNanos;
+    }
+
+    private long now() {
+        return standby.loop().nanos() - startNanos;
+    }
+
+    private static long rows(Beat beat) {
+        return beat.reports().values().stream()
+                .mapToLong(report -> report.changes().changed().byPartition().size())
+                .sum();
+    }
+
+    private static Duration paced(Duration least, long rows) {
+        return Duration.ofNanos(Math.max(least.toNanos(), rows * PAUSE_NANOS_PER_ROW));
+    }
+
+    private static long millisSince(long nanos, long now) {
+        return nanos == Track.LEVEL ? 0 : TimeUnit.NANOSECONDS.toMillis(now - Math.max(0, nanos)) + 1;
+    }
+}

@@ -1,0 +1,84 @@
+package io.twinlog.core.beat;
+
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.Mark;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Works out what a failover would keep, and so which offsets and log starts may take effect. Times are the standby's
+ * driver's, counted from the stream's start.
+ *
+ * <p>What a beat shows happened before its answer came. All that was acknowledged before then lies within any beat that
+ * is asked for afterwards. So the one is safe once a failover would keep the other, and no clocks are compared.
+ */
+final class Causes {
+    /** A partition that is not in the recovery point holds things up for this long. A new one joins well within it. */
+    static final Duration JOINING = Duration.ofSeconds(10);
+
+    final Tracks tracks = new Tracks();
+    final WaitingOffsets offsets = new WaitingOffsets();
+    final WaitingStarts starts = new WaitingStarts(tracks);
+
+    private final Predicate<PartitionId> isProtected;
+
+    Causes(Predicate<PartitionId> isProtected) {
+        this.isProtected = isProtected;
+    }
+
+    /** Takes in a complete beat. */
+    void written(Map<PartitionId, Extent> changed, Set<PartitionId> gone, long askedNanos, long answeredNanos) {
+        Map<PartitionId, Mark> offsetEnds = new HashMap<>();
+        changed.forEach((partition, extent) -> {
+            if (Layout.isLog(partition, Shadow.OFFSETS) && extent.isKnown()) {
+                offsetEnds.put(partition, extent.mark());
+            }
+        });
+        offsets.add(offsetEnds, tracks.latestNanos(), answeredNanos);
+        tracks.written(changed, gone, askedNanos);
+        changed.keySet().forEach(partition -> starts.consider(partition, answeredNanos));
+        gone.forEach(partition -> starts.consider(partition, answeredNanos));
+    }
+
+    void copied(PartitionId partition, Extent copy, long nowNanos) {
+        tracks.copied(partition, copy);
+        starts.consider(partition, nowNanos);
+    }
+
+    /**
+     * The time before which a failover keeps all that was acknowledged, in every topic.
+     *
+     * @param commitsNanos the same for commits of transactions, which are acknowledged before their markers are written
+     */
+    long keptUntil(long commitsNanos) {
+        return Math.min(commitsNanos, tracks.until(Stage.KEPT, (partition, track) -> true));
+    }
+
+    /** The same without the unprotected partitions. */
+    long protectedUntil(long commitsNanos) {
+        return Math.min(commitsNanos, tracks.until(Stage.KEPT, this::holdsUp));
+    }
+
+    /** Returns the partitions whose starts could wait no longer. */
+    Set<PartitionId> releaseStarts(long keptUntilNanos, long nowNanos) {
+        return starts.release(
+                keptUntilNanos,
+                () -> tracks.until(
+                        Stage.REPLICATED, (partition, track) -> !track.isOvertaken() && holdsUp(partition, track)),
+                nowNanos);
+    }
+
+    boolean holdsUp(PartitionId partition, Track track) {
+        return isProtected.test(partition) || tracks.latestNanos() - track.firstSeenNanos() < JOINING.toNanos();
+    }
+
+    /** Whether nothing is on its way or waiting. */
+    boolean isAtRest() {
+        return tracks.isLevel() && offsets.isEmpty() && starts.isEmpty();
+    }
+}

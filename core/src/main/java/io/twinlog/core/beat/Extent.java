@@ -1,0 +1,28 @@
+package io.twinlog.core.beat;
+
+import io.twinlog.core.point.Mark;
+
+/**
+ * How far one leader's log reaches. On the writer all three ends are the high watermark.
+ *
+ * @param kept where a failover would cut it now
+ * @param replicated the high watermark
+ * @param arrived the log's end
+ * @param leaderEpoch of the last record
+ */
+public record Extent(long start, long kept, long replicated, long arrived, int leaderEpoch) {
+    /** Of a partition that has no leader, or one that cannot yet vouch for all that was acknowledged. */
+    public static final Extent UNKNOWN = new Extent(-1, -1, -1, -1, -1);
+
+    public static Extent written(long start, long highWatermark, int leaderEpoch) {
+        return new Extent(start, highWatermark, highWatermark, highWatermark, leaderEpoch);
+    }
+
+    public boolean isKnown() {
+        return start >= 0;
+    }
+
+    Mark mark() {
+        return new Mark(replicated, leaderEpoch, 0);
+    }
+}

@@ -1,0 +1,12 @@
+package io.twinlog.core.beat;
+
+import io.twinlog.core.point.Marks;
+
+/**
+ * How far the commits in the writer's offsets logs survive a failover with all that was acknowledged before them. Stored
+ * with the link, for brokers that have not heard a later answer from the driver.
+ */
+public record SafeOffsets(int generation, Marks marks) {
+    /** The name of the attachment. */
+    public static final String KEY = "safe-offsets";
+}
