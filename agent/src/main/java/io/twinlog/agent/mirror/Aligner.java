@@ -137,6 +137,7 @@ final class Aligner {
         }));
         attach(link, aligned);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
+        changes.removeIf(Aligner::awaitsCauses);
         List<Plan> saved = inParallel(
                 changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
@@ -152,6 +153,17 @@ final class Aligner {
     private static boolean isRejoin(Link link) {
         Order order = link.state().order();
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
+    }
+
+    /** Emptying a copy that the writer's deletions have overtaken waits as raising its start would. */
+    private static boolean awaitsCauses(Plan plan) {
+        long deletesBelow = Math.min(plan.alignment().keepBelow(), plan.sourceStart());
+        boolean waits = plan.alignment().restart() != Restart.NONE
+                && deletesBelow > Math.max(plan.own().start(), plan.copy().startLimit());
+        if (waits) {
+            plan.copy().postpone(null);
+        }
+        return waits;
     }
 
     private static Map<Leader, Refills.Refill> sourceEnds(Stream<Plan> plans) {

@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror;
 
+import java.util.function.BooleanSupplier;
+import io.twinlog.core.link.Link;
+import io.twinlog.agent.broker.Effects;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
@@ -47,14 +50,8 @@ final class Copy {
     private volatile long sourceStart;
     private volatile LagClock lagClock = new LagClock(0, System.nanoTime());
 
-    /** The same for the high watermark: what only the leader has does not count as mirrored. */
-    private volatile LagClock replicatedClock = new LagClock(0, System.nanoTime());
-
     private volatile long retryAtNanos = System.nanoTime();
     private long retryNanos;
-
-    /** The log's end when the source was last heard. */
-    private long heardAt;
 
     private volatile long conflict = Alignment.Log.NO_CONFLICT;
 
@@ -131,13 +128,6 @@ final class Copy {
         state = State.FETCHING;
         long now = System.nanoTime();
         lagClock = new LagClock(leader.log().logEndOffset(), now);
-        // A backlog keeps its age through an alignment that only finds it again.
-        if (!isBehind()
-                || aligned.source().highWatermark() < sourceEnd
-                || leader.log().logEndOffset() < heardAt) {
-            replicatedClock = new LagClock(leader.log().highWatermark(), now);
-            sourceEnd = 0;
-        }
         heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
     }
 
@@ -206,13 +196,7 @@ final class Copy {
     }
 
     synchronized void heard(long start, long highWatermark) {
-        long now = System.nanoTime();
-        heardAt = leader.log().logEndOffset();
-        lagClock.heard(heardAt, highWatermark, now);
-        // Followers catch up unheard, so first note whether they have.
-        long replicated = leader.log().highWatermark();
-        replicatedClock.heard(replicated, sourceEnd, now);
-        replicatedClock.heard(replicated, highWatermark, now);
+        lagClock.heard(leader.log().logEndOffset(), highWatermark, System.nanoTime());
         sourceStart = start;
         sourceEnd = highWatermark;
     }
@@ -231,26 +215,31 @@ final class Copy {
         return log.isDefined() ? lagClock.lagNanos(log.get().logEndOffset(), nowNanos) : 0;
     }
 
-    /** The log start can follow the source's only as fast as the local followers copy. */
+    /** The log start follows the source's as fast as the local followers copy, and as a failover keeps what came before. */
     void followStart() {
-        if (state == State.FETCHING && sourceStart > leader.log().logStartOffset()) {
-            leader.shared(this::mayChange, () -> leader.raiseStart(sourceStart));
+        followStart(this::mayChange);
+    }
+
+    void followStart(BooleanSupplier allowed) {
+        if (state == State.FETCHING && leader.leads() && sourceStart > leader.log().logStartOffset()) {
+            long start = Math.min(sourceStart, startLimit());
+            leader.shared(allowed, () -> leader.raiseStart(start));
         }
     }
 
+    long startLimit() {
+        Link link = Logs.linkOf(leader.broker().view(), leader.name().topic());
+        return link == null ? 0 : leader.broker().service(Effects.class).startLimit(link, sharedId());
+    }
+
+    /** In records; the stream of positions gives the times. */
     PartitionLag lag() {
         Tap current = tap;
         TopicPartition name = leader.name();
         if (current == null || !current.feed().isAnswering() || !leader.leads()) {
             return new PartitionLag(name.topic(), name.partition(), null, null);
         }
-        long end = sourceEnd;
-        long replicated = leader.log().highWatermark();
-        long nanos = replicated >= end
-                ? 0
-                : replicatedClock.lagNanos(replicated, System.nanoTime())
-                        + current.feed().queuedNanos();
         return new PartitionLag(
-                name.topic(), name.partition(), Math.max(0, end - replicated), TimeUnit.NANOSECONDS.toMillis(nanos));
+                name.topic(), name.partition(), Math.max(0, sourceEnd - leader.log().highWatermark()), null);
     }
 }

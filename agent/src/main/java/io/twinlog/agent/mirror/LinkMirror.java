@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -73,6 +74,11 @@ final class LinkMirror {
 
     void stop() {
         stopped = true;
+        Link link = broker.view().link(first.name());
+        if (link != null && link.phase() == Phase.PROMOTING) {
+            // In a switchover, the deletions that were still waiting cross too.
+            copies.values().forEach(copy -> copy.followStart(() -> true));
+        }
         feeds.stop();
         wake();
     }

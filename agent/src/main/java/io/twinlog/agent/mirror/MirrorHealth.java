@@ -35,9 +35,7 @@ final class MirrorHealth {
             }
             Copy.Trouble trouble = copy.trouble();
             if (copy.shadow == Shadow.OFFSETS) {
-                Long ageMs = lag.lagMs() != null
-                        ? lag.lagMs()
-                        : mirror.clock().health().successAgeMs();
+                Long ageMs = mirror.clock().health().successAgeMs();
                 report.syncs()
                         .add(new SyncHealth(
                                 SyncHealth.GROUP_OFFSETS, ageMs, trouble == null ? null : trouble.detail()));
