@@ -6,9 +6,11 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.jdi.ThreadReference;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +129,39 @@ class GroupRacesIT {
 
     @Test
     @Order(3)
+    void aLoadThatOutlastsItsEpochDoesNotStartTheNextCoordinator() throws Exception {
+        Node first = leader(west, WEST, OFFSETS);
+        Node next = followers(west, WEST, OFFSETS).get(0);
+        long copied = west.offset("group", ORDERS);
+        try (Breakpoint loading = new Breakpoint(
+                sandbox, next, "org.apache.kafka.coordinator.common.runtime.CoordinatorLoaderImpl", "doLoad")) {
+            elect(next);
+            ThreadReference earlier = loading.await();
+            elect(first);
+            int begun = loadsBegun(next);
+            elect(next);
+            soon().until(() -> loadsBegun(next) > begun);
+            // Kafka has one thread for loads, so the later one is held once the earlier has ended.
+            earlier.resume();
+            loading.await();
+
+            soon().during(Duration.ofSeconds(2))
+                    .until(() -> Clients.commitOnce(next.address(Node.DIRECT), "own", ORDERS, 1, -1)
+                            == Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        }
+
+        assertThat(west.offset("group", ORDERS)).isEqualTo(copied);
+        east.reset("after-two-loads", ORDERS, 7);
+        west.awaitOffset("after-two-loads", ORDERS, 7);
+        assertThat(next.output()).content().doesNotContain("out of sync with the underlying log");
+    }
+
+    private static int loadsBegun(Node broker) throws IOException {
+        return Files.readString(broker.output()).split("Scheduling loading of metadata from " + OFFSETS, -1).length;
+    }
+
+    @Test
+    @Order(4)
     void aCommitThatOutlastsTheLeaseIsNotAcknowledged() throws Exception {
         Node coordinator = leader(east, EAST, OFFSETS);
         CompletableFuture<Errors> answer;
@@ -151,7 +186,7 @@ class GroupRacesIT {
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void aCoordinatorThatRestartsWithoutItsTailWritesNothingInItsOldEpoch() throws Exception {
         Node coordinator = leader(east, EAST, OFFSETS);
         Node follower = followers(east, EAST, OFFSETS).get(0);
@@ -183,7 +218,7 @@ class GroupRacesIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void aConsumerWaitsForALateCutAndAMemberWithoutOffsetsKeepsItsPlace() throws Exception {
         Node cutter = leader(west, WEST, ORDERS);
         Node absent = followers(west, WEST, ORDERS).get(0);
@@ -225,13 +260,13 @@ class GroupRacesIT {
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void offsetsDoNotExpireJustAfterAFailover() {
         soon().during(Duration.ofSeconds(1)).until(() -> west.offset("expiring", ORDERS) == 5);
     }
 
     @Test
-    @Order(7)
+    @Order(8)
     void aLateCutDoesNotClaimWhatWasDroppedToFollowTheWriter() {
         west.produce(TORN, 1);
 
@@ -242,7 +277,7 @@ class GroupRacesIT {
     }
 
     @Test
-    @Order(8)
+    @Order(9)
     void aProducerThatRepeatsItsAbortWhileItIsGivenANewIdGoesOn() throws Exception {
         Node coordinator = leader(west, WEST, new TopicPartition("__transaction_state", 0));
         try (KafkaProducer<String, String> producer = interrupted) {
@@ -267,7 +302,7 @@ class GroupRacesIT {
     }
 
     @Test
-    @Order(9)
+    @Order(10)
     void aRejoinDoesNotCorruptAnAnswerThatIsOnItsWay() throws Exception {
         sandbox.start(WEST);
         sandbox.start(EAST);

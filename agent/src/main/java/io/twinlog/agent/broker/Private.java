@@ -1,6 +1,7 @@
 package io.twinlog.agent.broker;
 
 import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -19,6 +20,10 @@ public final class Private {
 
     public static Method method(Class<?> owner, String name, Class<?>... parameters) {
         return opened(() -> owner.getDeclaredMethod(name, parameters));
+    }
+
+    public static Constructor<?> constructor(Class<?> owner, Class<?>... parameters) {
+        return opened(() -> owner.getDeclaredConstructor(parameters));
     }
 
     private static <T extends AccessibleObject> T opened(Reflection<T> lookUp) {

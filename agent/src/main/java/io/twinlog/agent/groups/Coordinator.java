@@ -11,9 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.server.common.TransactionVersion;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** Runs Twinlog's operations in one partition of the local group coordinator, for one link. */
@@ -53,6 +57,28 @@ final class Coordinator {
     <T> CompletableFuture<T> submit(boolean atomic, Operation<T> operation) {
         return CoordinatorInternals.runtime(broker)
                 .scheduleWriteOperation("twinlog", partition, loaded -> apply(loaded, atomic, operation));
+    }
+
+    <T> CompletableFuture<T> submitInTransaction(long producerId, short producerEpoch, Operation<T> operation) {
+        return CoordinatorInternals.writeInTransaction(
+                broker, log(), producerId, producerEpoch, loaded -> apply(loaded, true, operation));
+    }
+
+    /** Writes an abort marker under the epochs that the log already has for the producer. */
+    CompletableFuture<Void> abort(ProducerState producer) {
+        return CoordinatorInternals.runtime(broker)
+                .scheduleTransactionCompletion(
+                        "twinlog-abort",
+                        partition,
+                        producer.producerId(),
+                        (short) producer.producerEpoch(),
+                        producer.coordinatorEpoch(),
+                        TransactionResult.ABORT,
+                        TransactionVersion.TV_1.featureLevel());
+    }
+
+    UnifiedLog log() {
+        return broker.server().replicaManager().localLogOrException(partition);
     }
 
     private <T> CoordinatorResult<T, CoordinatorRecord> apply(

@@ -1,12 +1,15 @@
 package io.twinlog.agent.groups;
 
+import java.util.concurrent.CompletableFuture;
 import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.jspecify.annotations.Nullable;
 
 /** The advice that joins the group coordinator to {@link GroupHooks}. */
 @SuppressWarnings("UnusedVariable")
@@ -47,6 +50,41 @@ final class GroupAdvice {
         @Advice.OnMethodExit
         static void exit(@Advice.This GroupCoordinatorShard shard, @Advice.Return OffsetFetchResponseGroup answer) {
             GroupHooks.afterFetch(shard, answer);
+        }
+    }
+
+    static final class Marker {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static @Nullable CompletableFuture<Void> enter(
+                @Advice.Argument(0) TopicPartition partition, @Advice.Argument(1) long producerId) {
+            return GroupHooks.refuseMarker(partition, producerId);
+        }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Enter @Nullable CompletableFuture<Void> refusal,
+                @Advice.Return(readOnly = false) CompletableFuture<Void> written) {
+            if (refusal != null) {
+                written = refusal;
+            }
+        }
+    }
+
+    static final class Load {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(1) Object coordinator, @Advice.Return(readOnly = false) CompletableFuture<?> load) {
+            load = Loads.began(coordinator, load);
+        }
+    }
+
+    static final class Transition {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(
+                @Advice.FieldValue("coordinator") Object coordinator,
+                @Advice.FieldValue("state") Enum<?> from,
+                @Advice.Argument(0) Enum<?> to) {
+            return Loads.isAnothersOutcome(coordinator, from, to);
         }
     }
 

@@ -3,6 +3,8 @@ package io.twinlog.agent.groups;
 import io.twinlog.agent.broker.Broker;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -13,11 +15,13 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.jspecify.annotations.Nullable;
 
 /** What the group coordinator's advice calls. Coordinators load only after the first metadata, so the broker exists. */
 public final class GroupHooks {
@@ -72,7 +76,18 @@ public final class GroupHooks {
         return new CoordinatorResult<>(gate().mayExpire(shard, result.records()), result.isAtomic());
     }
 
+    /** Null if Kafka may write the marker. Its sender repeats a refused one. */
+    public static @Nullable CompletableFuture<Void> refuseMarker(TopicPartition partition, long producerId) {
+        return groups().mayAwaitOffsets(partition.partition(), producerId)
+                ? CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
+                : null;
+    }
+
     private static GroupGate gate() {
-        return Objects.requireNonNull(Broker.running()).service(Groups.class).gate();
+        return groups().gate();
+    }
+
+    private static Groups groups() {
+        return Objects.requireNonNull(Broker.running()).service(Groups.class);
     }
 }

@@ -60,6 +60,14 @@ public final class Groups implements Component {
         return gate;
     }
 
+    boolean mayAwaitOffsets(int index, long producerId) {
+        LinkView view = broker.view();
+        return view.links().stream().anyMatch(link -> {
+            Keeper keeper = keepers.get(new Key(link.spec().id(), index));
+            return keeper == null || keeper.mayAwaitOffsets(view, producerId);
+        });
+    }
+
     @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         TopicImage topic = view.image().topics().getTopic(Coordinator.TOPIC);

@@ -5,6 +5,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -48,6 +49,7 @@ final class Settlement {
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
             boolean whole = reader.isWhole();
+            OpenOffsets.abortAll(coordinator, unlessOpen(Set.of(), (shard, records) -> shard.openProducers()));
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
                     (shard, records) ->
@@ -57,6 +59,9 @@ final class Settlement {
                     .forEach(group -> rewound.add(group.getKey()));
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             installMembers(whole ? cut : Map.of());
+            if (cuts.keepsTransactions()) {
+                installOpenOffsets();
+            }
         } else {
             LOG.warn(
                     "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
@@ -94,6 +99,16 @@ final class Settlement {
         });
         Copies.replaceAll(shard, clamped, records);
         return all;
+    }
+
+    private void installOpenOffsets() {
+        List<OpenOffset> open = reader.ledger().openOffsets();
+        if (!open.isEmpty()) {
+            List<OpenOffset> linked = coordinator.run((shard, records) -> open.stream()
+                    .filter(offset -> shard.covers(offset.group()) && shard.covers(offset.slot()))
+                    .toList());
+            OpenOffsets.install(coordinator, linked, write -> unlessOpen(Done.DONE, write));
+        }
     }
 
     /** Each group is one atomic write, so that none is ever left with half of its members. */

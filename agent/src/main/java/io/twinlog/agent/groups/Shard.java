@@ -11,6 +11,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -156,6 +157,11 @@ final class Shard {
 
     boolean inTransaction(String group, Slot slot) {
         return CoordinatorInternals.inTransaction(offsets, group, slot);
+    }
+
+    /** The producers whose open transactions hold offsets of the link. */
+    Set<Long> openProducers() {
+        return CoordinatorInternals.openProducers(offsets, (group, topic) -> covers(group) && covers(new Slot(topic, 0)));
     }
 
     boolean precedesMark(String group, Slot slot) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ public final class GroupLedger<R> {
     private final Map<String, Map<Slot, Written>> offsets = new HashMap<>();
     private final Map<String, Map<Object, R>> membership = new HashMap<>();
     private final Map<Long, Map<Key, Written>> open = new HashMap<>();
+    private final Map<Long, Short> openEpochs = new HashMap<>();
     private final Deque<Decided> decided = new ArrayDeque<>();
     /** By producer, those that the point has moved past without covering them. */
     private final Map<Long, Deque<Decided>> heldBack = new HashMap<>();
@@ -50,12 +52,15 @@ public final class GroupLedger<R> {
         put(new Key(group, slot), new Written(commit, logOffset, false));
     }
 
-    public void commitInTransaction(long producerId, String group, Slot slot, Commit commit, long logOffset) {
+    public void commitInTransaction(
+            long producerId, short producerEpoch, String group, Slot slot, Commit commit, long logOffset) {
+        openEpochs.put(producerId, producerEpoch);
         open.computeIfAbsent(producerId, id -> new HashMap<>())
                 .put(new Key(group, slot), new Written(commit, logOffset, true));
     }
 
     public void endTransaction(long producerId, boolean committed, Position marker) {
+        openEpochs.remove(producerId);
         Map<Key, Written> written = open.remove(producerId);
         if (written != null && committed) {
             overflowed |= decided.size() >= MAX_DECIDED;
@@ -139,6 +144,21 @@ public final class GroupLedger<R> {
     public @Nullable Commit offset(String group, Slot slot) {
         Written written = offsets.getOrDefault(group, Map.of()).get(slot);
         return written == null ? null : written.commit();
+    }
+
+    /** In log order. One that a later commit has replaced is left out, since its marker would not make it count. */
+    public List<OpenOffset> openOffsets() {
+        Map<Long, OpenOffset> byLogOffset = new TreeMap<>();
+        openEpochs.forEach((producerId, epoch) -> open.getOrDefault(producerId, Map.of())
+                .forEach((key, written) -> {
+                    Written counted = offsets.getOrDefault(key.group(), Map.of()).get(key.slot());
+                    if (counted == null || counted.logOffset() < written.logOffset()) {
+                        byLogOffset.put(
+                                written.logOffset(),
+                                new OpenOffset(producerId, epoch, key.group(), key.slot(), written.commit()));
+                    }
+                }));
+        return List.copyOf(byLogOffset.values());
     }
 
     /** Copies of the named groups, which later records do not change. A group that the writer lacks is empty. */

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 class GroupLedgerTest {
     private static final Slot SLOT = new Slot("orders", 0);
 
+    private static final short EPOCH = 3;
+
     private final GroupLedger<String> ledger = new GroupLedger<>();
 
     static Commit commit(long offset, int leaderEpoch) {
@@ -40,7 +42,7 @@ class GroupLedgerTest {
 
     @Test
     void aTransactionCountsOnlyOnceItsCommitMarkerIsCovered() {
-        ledger.commitInTransaction(7, "g", SLOT, commit(50, 1), 0);
+        ledger.commitInTransaction(7, EPOCH, "g", SLOT, commit(50, 1), 0);
         ledger.release(marker -> true, (producerId, marker) -> true);
         assertThat(offset("g")).isEqualTo(-1);
 
@@ -53,10 +55,25 @@ class GroupLedgerTest {
     }
 
     @Test
+    void listsOpenOffsetsInLogOrderWithoutThoseThatALaterCommitHasReplaced() {
+        ledger.commitInTransaction(9, EPOCH, "replaced", SLOT, commit(1, 1), 0);
+        ledger.commitInTransaction(8, EPOCH, "g", SLOT, commit(2, 1), 1);
+        ledger.commitInTransaction(7, EPOCH, "g", SLOT, commit(3, 1), 2);
+        ledger.commitInTransaction(6, EPOCH, "ended", SLOT, commit(4, 1), 3);
+        ledger.endTransaction(6, false, new Position(4, 1));
+        ledger.commit("replaced", SLOT, commit(5, 1), 5);
+
+        assertThat(ledger.openOffsets())
+                .containsExactly(
+                        new OpenOffset(8, EPOCH, "g", SLOT, commit(2, 1)),
+                        new OpenOffset(7, EPOCH, "g", SLOT, commit(3, 1)));
+    }
+
+    @Test
     void aProducerThatIsHeldBackDelaysNoOther() {
-        ledger.commitInTransaction(7, "slow", SLOT, commit(50, 1), 0);
+        ledger.commitInTransaction(7, EPOCH, "slow", SLOT, commit(50, 1), 0);
         ledger.endTransaction(7, true, new Position(1, 1));
-        ledger.commitInTransaction(8, "g", SLOT, commit(60, 1), 2);
+        ledger.commitInTransaction(8, EPOCH, "g", SLOT, commit(60, 1), 2);
         ledger.endTransaction(8, true, new Position(3, 1));
 
         ledger.release(marker -> true, (producer, marker) -> producer == 8);
@@ -69,7 +86,7 @@ class GroupLedgerTest {
 
     @Test
     void aPlainCommitDoesNotWaitBehindAnUncoveredMarkerAndIsNotUndoneByIt() {
-        ledger.commitInTransaction(7, "g", SLOT, commit(50, 1), 0);
+        ledger.commitInTransaction(7, EPOCH, "g", SLOT, commit(50, 1), 0);
         ledger.endTransaction(7, true, new Position(1, 1));
         ledger.commit("g", SLOT, commit(20, 1), 2);
         assertThat(offset("g")).isEqualTo(20);
@@ -81,7 +98,7 @@ class GroupLedgerTest {
     @Test
     void aStalledPointCostsBoundedMemoryAndThenARebuild() {
         for (int i = 0; i <= GroupLedger.MAX_DECIDED; i++) {
-            ledger.commitInTransaction(7, "g", SLOT, commit(i, 1), 2L * i);
+            ledger.commitInTransaction(7, EPOCH, "g", SLOT, commit(i, 1), 2L * i);
             ledger.endTransaction(7, true, new Position(2L * i + 1, 1));
         }
 
@@ -111,7 +128,7 @@ class GroupLedgerTest {
         ledger.commit("g", SLOT, commit(5, 1), 0);
         assertThat(ledger.copy(Set.of("g")).values()).noneMatch(WriterGroup::transactional);
 
-        ledger.commitInTransaction(7, "g", SLOT, commit(9, 1), 1);
+        ledger.commitInTransaction(7, EPOCH, "g", SLOT, commit(9, 1), 1);
         assertThat(ledger.copy(Set.of("g")).values()).allMatch(WriterGroup::transactional);
     }
 
@@ -135,7 +152,7 @@ class GroupLedgerTest {
                 built.commit("g", SLOT, commit(at, 1), at);
                 counting.add(at);
             } else if (kind < 6) {
-                built.commitInTransaction(producer, "g", SLOT, commit(at, 1), at);
+                built.commitInTransaction(producer, EPOCH, "g", SLOT, commit(at, 1), at);
                 open.computeIfAbsent(producer, id -> new ArrayList<>()).add(at);
             } else {
                 built.endTransaction(producer, kind < 9, new Position(at, 1));
