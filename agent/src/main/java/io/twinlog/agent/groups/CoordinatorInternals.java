@@ -96,7 +96,8 @@ final class CoordinatorInternals {
         ((Map<Long, Object>) run(() -> PENDING.get(offsets))).forEach((producerId, pending) -> {
             var byGroup = (Map<String, Map<String, ?>>) run(() -> BY_GROUP.get(pending));
             if (byGroup.entrySet().stream()
-                    .anyMatch(group -> group.getValue().keySet().stream().anyMatch(topic -> test.test(group.getKey(), topic)))) {
+                    .anyMatch(group ->
+                            group.getValue().keySet().stream().anyMatch(topic -> test.test(group.getKey(), topic)))) {
                 producers.add(producerId);
             }
         });

@@ -46,7 +46,8 @@ final class OpenOffsets {
             OpenOffset first = batch.get(0);
             writes.add(coordinator.submitInTransaction(
                     first.producerId(), first.producerEpoch(), guarded.apply((shard, records) -> {
-                        batch.forEach(each -> records.add(GroupRecords.offset(each.group(), each.slot(), each.commit())));
+                        batch.forEach(
+                                each -> records.add(GroupRecords.offset(each.group(), each.slot(), each.commit())));
                         return Done.DONE;
                     })));
         }

@@ -161,7 +161,8 @@ final class Shard {
 
     /** The producers whose open transactions hold offsets of the link. */
     Set<Long> openProducers() {
-        return CoordinatorInternals.openProducers(offsets, (group, topic) -> covers(group) && covers(new Slot(topic, 0)));
+        return CoordinatorInternals.openProducers(
+                offsets, (group, topic) -> covers(group) && covers(new Slot(topic, 0)));
     }
 
     boolean precedesMark(String group, Slot slot) {

@@ -151,7 +151,8 @@ public final class GroupLedger<R> {
         Map<Long, OpenOffset> byLogOffset = new TreeMap<>();
         openEpochs.forEach((producerId, epoch) -> open.getOrDefault(producerId, Map.of())
                 .forEach((key, written) -> {
-                    Written counted = offsets.getOrDefault(key.group(), Map.of()).get(key.slot());
+                    Written counted =
+                            offsets.getOrDefault(key.group(), Map.of()).get(key.slot());
                     if (counted == null || counted.logOffset() < written.logOffset()) {
                         byLogOffset.put(
                                 written.logOffset(),
