@@ -1,8 +1,7 @@
 package io.twinlog.agent.mirror;
 
-import java.util.function.BooleanSupplier;
-import io.twinlog.core.link.Link;
 import io.twinlog.agent.broker.Effects;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
@@ -14,6 +13,7 @@ import io.twinlog.core.report.PartitionLag;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -221,7 +221,9 @@ final class Copy {
     }
 
     void followStart(BooleanSupplier allowed) {
-        if (state == State.FETCHING && leader.leads() && sourceStart > leader.log().logStartOffset()) {
+        if (state == State.FETCHING
+                && leader.leads()
+                && sourceStart > leader.log().logStartOffset()) {
             long start = Math.min(sourceStart, startLimit());
             leader.shared(allowed, () -> leader.raiseStart(start));
         }
@@ -240,6 +242,9 @@ final class Copy {
             return new PartitionLag(name.topic(), name.partition(), null, null);
         }
         return new PartitionLag(
-                name.topic(), name.partition(), Math.max(0, sourceEnd - leader.log().highWatermark()), null);
+                name.topic(),
+                name.partition(),
+                Math.max(0, sourceEnd - leader.log().highWatermark()),
+                null);
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -12,6 +11,7 @@ import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Throttle;
 import io.twinlog.core.report.SyncClock;

@@ -1,7 +1,5 @@
 package io.twinlog.agent.point;
 
-import org.apache.kafka.coordinator.transaction.TransactionState;
-import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import io.twinlog.agent.broker.LinkView;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +7,8 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
 
 /** The commits that this coordinator has decided, and so may have acknowledged, but has not completed. */
 final class DecidedCommits {

@@ -36,6 +36,7 @@ final class LedExtents {
 
     private static final class Watched {
         final Led led;
+
         @Nullable
         Partition partition;
 

@@ -1,14 +1,14 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.link.Link;
-import io.twinlog.core.report.PartitionLag;
-import java.util.List;
-import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.PartitionLag;
+import java.util.List;
 import org.apache.kafka.image.MetadataDelta;
 
 /** Keeps transactions whole across a cut: takes recovery points on the writer, and honours them on the standby. */

@@ -1,11 +1,11 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.beat.BeatCalls.Safe;
 import io.twinlog.core.beat.BeatCalls.Source;
+import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.beat.SafeOffsets;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
@@ -74,7 +74,8 @@ final class SafeEffects implements Effects {
         kept.merge(
                 next.source().link(),
                 next,
-                (last, same) -> last.source().equals(next.source()) && last.untilNanos() - next.untilNanos() > 0 ? last : next);
+                (last, same) ->
+                        last.source().equals(next.source()) && last.untilNanos() - next.untilNanos() > 0 ? last : next);
     }
 
     @Override

@@ -1,35 +1,35 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.point.PointCalls.LogEnds;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.report.PartitionLag;
-import java.util.Set;
-import java.util.Optional;
-import io.twinlog.core.beat.KeptUntil;
-import io.twinlog.core.beat.BeatFollower;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
+import io.twinlog.core.beat.BeatFollower;
+import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.PointCalls.LogEnds;
 import io.twinlog.core.point.PointFollower;
 import io.twinlog.core.point.Standby;
 import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -134,7 +134,8 @@ final class StandbyPoints {
     }
 
     List<PartitionLag> lags(Link link) {
-        return onLoop(link, each -> BeatHealth.lags(broker.view(), link, each.beats)).orElse(List.of());
+        return onLoop(link, each -> BeatHealth.lags(broker.view(), link, each.beats))
+                .orElse(List.of());
     }
 
     /** Blocks. Empty if this broker does not follow the link. */
@@ -162,7 +163,8 @@ final class StandbyPoints {
 
     private CompletableFuture<Done> firstPoint(Following each) {
         PointFollower follower = each.points;
-        CompletableFuture<Done> first = follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
+        CompletableFuture<Done> first =
+                follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
         loop.schedule(
                 STEP_LIMIT,
                 () -> first.completeExceptionally(

@@ -1,7 +1,5 @@
 package io.twinlog.core.beat;
 
-import io.twinlog.core.call.Done;
-import java.util.concurrent.CompletableFuture;
 import io.twinlog.core.Futures;
 import io.twinlog.core.beat.BeatCalls.Beat;
 import io.twinlog.core.beat.BeatCalls.Report;
@@ -10,6 +8,7 @@ import io.twinlog.core.beat.BeatCalls.Safe;
 import io.twinlog.core.beat.BeatCalls.Source;
 import io.twinlog.core.beat.BeatCalls.TakeBeat;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
@@ -28,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,10 @@ public final class BeatFollower {
      * @param waitMs for how long offsets and log starts have to wait now
      */
     public record Progress(
-            @Nullable Long beatAgeMs, @Nullable Long offsetsAgeMs, long waitMs, @Nullable String lastError) {}
+            @Nullable Long beatAgeMs,
+            @Nullable Long offsetsAgeMs,
+            long waitMs,
+            @Nullable String lastError) {}
 
     private final Standby standby;
     private final Surroundings around;
@@ -156,12 +159,14 @@ public final class BeatFollower {
     public Map<PartitionId, Lag> lags() {
         Map<PartitionId, Lag> lags = new HashMap<>();
         long now = now();
-        causes.tracks.all().forEach((partition, track) -> lags.put(
-                partition,
-                new Lag(
-                        millisSince(track.until(Stage.ARRIVED), now),
-                        millisSince(track.until(Stage.REPLICATED), now),
-                        millisSince(track.until(Stage.KEPT), now))));
+        causes.tracks
+                .all()
+                .forEach((partition, track) -> lags.put(
+                        partition,
+                        new Lag(
+                                millisSince(track.until(Stage.ARRIVED), now),
+                                millisSince(track.until(Stage.REPLICATED), now),
+                                millisSince(track.until(Stage.KEPT), now))));
         return lags;
     }
 
@@ -201,8 +206,10 @@ public final class BeatFollower {
         });
         Map<PartitionId, Mark> marks = new HashMap<>();
         transactionLogs.forEach((log, extent) -> marks.put(log, extent.mark()));
-        long commitMs =
-                beat.reports().values().stream().mapToLong(Report::commitMs).max().orElse(0);
+        long commitMs = beat.reports().values().stream()
+                .mapToLong(Report::commitMs)
+                .max()
+                .orElse(0);
         return transactionLogs.values().stream().allMatch(Extent::isKnown)
                 ? new LogEnds(new Marks(marks), commitMs)
                 : null;
@@ -303,7 +310,10 @@ public final class BeatFollower {
         storedAtNanos = now();
         String json = Json.write(new SafeOffsets(source.generation(), new Marks(safe)));
         standby.network()
-                .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, Map.of(SafeOffsets.KEY, json)), CALL_LIMIT)
+                .call(
+                        Address.CONTROLLER,
+                        new Store.CommitLink(link.at(), link, Map.of(SafeOffsets.KEY, json)),
+                        CALL_LIMIT)
                 .whenCompleteAsync(
                         (committed, failure) -> {
                             storing = false;

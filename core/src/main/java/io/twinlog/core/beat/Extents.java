@@ -25,12 +25,8 @@ public final class Extents {
     List<Rows> pack() {
         return Rows.pack(
                 byPartition,
-                at -> List.of(
-                        at.start(),
-                        at.arrived() - at.kept(),
-                        at.arrived() - at.replicated(),
-                        at.arrived(),
-                        (long) at.leaderEpoch()));
+                at -> List.of(at.start(), at.arrived() - at.kept(), at.arrived() - at.replicated(), at.arrived(), (long)
+                        at.leaderEpoch()));
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -34,7 +34,9 @@ public final class Sent {
                     changed.put(partition, extent);
                 }
             });
-            last.keySet().stream().filter(partition -> !now.containsKey(partition)).forEach(gone::add);
+            last.keySet().stream()
+                    .filter(partition -> !now.containsKey(partition))
+                    .forEach(gone::add);
         }
         last = now;
         return new Changes(++number, whole, new Extents(changed), gone);

@@ -69,7 +69,8 @@ final class Tracks {
     /** The partitions that count, and lack something from before a time. */
     Set<PartitionId> behindSince(long nanos, BiPredicate<PartitionId, Track> counts) {
         return behind.entrySet().stream()
-                .filter(each -> each.getValue().until(Stage.KEPT) < nanos && counts.test(each.getKey(), each.getValue()))
+                .filter(each ->
+                        each.getValue().until(Stage.KEPT) < nanos && counts.test(each.getKey(), each.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }

@@ -26,7 +26,9 @@ final class WaitingStarts {
     /** Looks at a partition that has changed on either side. */
     void consider(PartitionId partition, long nowNanos) {
         Track track = tracks.get(partition);
-        if (track == null || (track.written().isKnown() && track.written().start() <= track.copy().start())) {
+        if (track == null
+                || (track.written().isKnown()
+                        && track.written().start() <= track.copy().start())) {
             waiting.remove(partition);
             safe.remove(partition);
         } else if (track.written().start() > Math.max(track.copy().start(), safe.getOrDefault(partition, 0L))) {

@@ -45,7 +45,8 @@ public final class WaitingCommits {
             }
             if (count > 0) {
                 Waiting last = commits.get(count - 1);
-                ledger.commit(key.group(), key.slot(), last.commit(), last.inLog().offset());
+                ledger.commit(
+                        key.group(), key.slot(), last.commit(), last.inLog().offset());
                 commits.subList(0, count).clear();
             }
         });

@@ -1,11 +1,8 @@
 package io.twinlog.core.point;
 
-import io.twinlog.core.Futures;
-import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.PointCalls.LogEnds;
-import io.twinlog.core.point.PointCalls.ReadLogEnds;
 import io.twinlog.core.point.PointKeeper.Freshness;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -15,7 +15,9 @@ public record PartitionLag(
         String topic,
         int partition,
         @Nullable Long lagRecords,
-        @Nullable Long arrivedMs, @Nullable Long lagMs, @Nullable Long keptMs) {
+        @Nullable Long arrivedMs,
+        @Nullable Long lagMs,
+        @Nullable Long keptMs) {
     public PartitionLag(String topic, int partition, @Nullable Long lagRecords, @Nullable Long lagMs) {
         this(topic, partition, lagRecords, null, lagMs, null);
     }

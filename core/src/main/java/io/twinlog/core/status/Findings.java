@@ -83,7 +83,12 @@ public record Findings(
             return time == null || lag.lagRecords() == null
                     ? lag
                     : new PartitionLag(
-                            lag.topic(), lag.partition(), lag.lagRecords(), time.arrivedMs(), time.lagMs(), time.keptMs());
+                            lag.topic(),
+                            lag.partition(),
+                            lag.lagRecords(),
+                            time.arrivedMs(),
+                            time.lagMs(),
+                            time.keptMs());
         });
         return new Findings(timed.sorted(WORST_FIRST).toList(), figures, syncs, problems);
     }

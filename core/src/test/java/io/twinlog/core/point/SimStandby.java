@@ -131,7 +131,8 @@ final class SimStandby {
                     .whenCompleteAsync(
                             (ends, failure) -> {
                                 if (!retired) {
-                                    clock.schedule(PointFinder.BUSY_INTERVAL.minusNanos(clock.nanos() - asked), this::beat);
+                                    clock.schedule(
+                                            PointFinder.BUSY_INTERVAL.minusNanos(clock.nanos() - asked), this::beat);
                                     follower.measure(asked, ends);
                                 }
                             },
