@@ -1,5 +1,8 @@
 package io.twinlog.cli;
 
+import java.io.ByteArrayOutputStream;
+import io.twinlog.core.Refusal;
+import java.nio.charset.StandardCharsets;
 import io.twinlog.core.store.Json;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
@@ -26,6 +29,18 @@ public final class Output {
 
     public void progress(String line) {
         command.commandLine().getErr().println(Text.printable(line));
+    }
+
+    /** Prints much text that is already UTF-8. */
+    public void write(ByteArrayOutputStream text) {
+        if (out() instanceof StandardOutput direct) {
+            direct.write(text);
+        } else {
+            out().print(text.toString(StandardCharsets.UTF_8));
+        }
+        if (out().checkError()) {
+            throw new Refusal("The output could not be written in full; check the free space and repeat the command.");
+        }
     }
 
     public PrintWriter out() {

@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.cli.quarantine.LostCommand;
 import io.twinlog.cli.quarantine.QuarantineCommands;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
@@ -43,6 +44,7 @@ public final class Twinlog {
             FlipCommand.Rejoin.class,
             ContinueAloneCommand.class,
             HistoryCommand.class,
+            LostCommand.class,
             QuarantineCommands.class,
             VerifyCommand.class,
             ConsoleCommand.class,
@@ -65,7 +67,7 @@ public final class Twinlog {
         if (named.stream().anyMatch(ClusterCommand.class::isAssignableFrom)) {
             Warmup.start();
         }
-        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(arguments));
+        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).setOut(new StandardOutput()).execute(arguments));
     }
 
     public static CommandLine commandLine() {

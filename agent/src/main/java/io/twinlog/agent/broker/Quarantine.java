@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Suffix;
@@ -12,7 +13,18 @@ public interface Quarantine {
      * Saves a replica's batches from one offset up to another, and blocks until they are replicated. If it throws, they
      * must not be dropped. Saving the same range again keeps one copy. Many threads may save at once.
      */
-    Suffix save(Link link, UnifiedLog log, long start, long end);
+    default Suffix save(Link link, UnifiedLog log, long start, long end) {
+        return save(link, log, start, end, List.of());
+    }
+
+    /** @param undone the transactions that begin below the range and commit in it, whose earlier records are saved too */
+    Suffix save(Link link, UnifiedLog log, long start, long end, List<AbortedTransaction> undone);
+
+    /**
+     * Whether a log must be saved although it drops nothing: an old writer's, which ends in a transaction that may have
+     * committed. It does not block.
+     */
+    boolean mayHoldLostCommit(Link link, UnifiedLog log);
 
     /** Blocks until it is stored, in place of what this coordinator noted for the same generation. */
     void noteReads(int coordinator, Quarantined.Reads reads);

@@ -135,7 +135,7 @@ final class Aligner {
                             source.log().lineage().eras()));
             (plan.changesLog() ? changes : aligned).add(plan);
         }));
-        attach(link, aligned);
+        attach(link, withLostCommitsSaved(link, aligned));
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
         List<Plan> saved = inParallel(
                 changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
@@ -255,17 +255,32 @@ final class Aligner {
             return List.of();
         }
         Leader leader = plan.copy().leader;
+        List<AbortedTransaction> undone = UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
         try {
             broker.service(Quarantine.class)
                     .save(
                             link,
                             leader.log(),
                             plan.alignment().keepBelow(),
-                            plan.own().end());
+                            plan.own().end(),
+                            undone);
         } catch (RuntimeException e) {
             throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
         }
-        return UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
+        return undone;
+    }
+
+    /** A log that drops nothing can still hold a part of a lost transaction. */
+    private List<Plan> withLostCommitsSaved(Link link, List<Plan> plans) {
+        Quarantine quarantine = broker.service(Quarantine.class);
+        Map<Boolean, List<Plan>> holds = plans.stream()
+                .collect(Collectors.partitioningBy(plan ->
+                        plan.copy().shadow == null && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
+        List<Plan> saved = inParallel(
+                holds.getOrDefault(true, List.of()),
+                broker.service(Mirror.class).saves,
+                plan -> quarantine.save(link, plan.copy().leader.log(), plan.own().end(), plan.own().end()));
+        return Stream.concat(holds.getOrDefault(false, List.of()).stream(), saved.stream()).toList();
     }
 
     private void record(Link link, List<Plan> plans, List<AbortedTransaction> undone) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
@@ -73,6 +74,7 @@ public final class Handover implements Component {
                     shard -> Futures.await(settled(link, shard, call.lossy(), call.abortedProducers())), List::of);
         });
         broker.calls().serve(Steps.RetireTransactions.class, Access.NODE, (call, caller) -> {
+            broker.service(ProducerNotes.class).note(broker.awaitLink(call.link()));
             var markers = (TransactionMarkerChannelManager) Private.run(() -> MARKERS.get(Shard.coordinator(broker)));
             Retirement retirement = new Retirement(broker, markers, broker.awaitLink(call.link()));
             return onEachShard(retirement::retire, retirement::aborted);

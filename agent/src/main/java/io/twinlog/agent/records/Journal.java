@@ -30,6 +30,10 @@ final class Journal {
         return new JournalSection<>(broker, topic, prefix, type).values();
     }
 
+    <T> Map<String, T> entries(String prefix, Class<T> type) {
+        return new JournalSection<>(broker, topic, prefix, type).entries();
+    }
+
     /** For a prefix that is read again and again. It must always be given the same type. */
     @SuppressWarnings("unchecked")
     <T> JournalSection<T> section(String prefix, Class<T> type) {

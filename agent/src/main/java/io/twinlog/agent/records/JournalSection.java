@@ -33,10 +33,14 @@ final class JournalSection<T> {
     }
 
     List<T> values() {
+        return List.copyOf(entries().values());
+    }
+
+    Map<String, T> entries() {
         long asked = System.nanoTime();
         synchronized (this) {
             catchUp(asked);
-            return List.copyOf(values.values());
+            return new LinkedHashMap<>(values);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.report.AbortedTransaction;
+import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -39,8 +42,9 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Keeps dropped batches as pieces in a replicated topic. A range exists once its index entry does, which is written last. */
 final class QuarantineStore implements Quarantine {
-    private static final String INDEX = "quarantine/";
-    private static final String READS = "reads/";
+    static final String INDEX = "quarantine/";
+    static final String READS = "reads/";
+    static final String PURGED = "purged/";
 
     private static final int TOMBSTONES_PER_BATCH = 1000;
 
@@ -48,6 +52,8 @@ final class QuarantineStore implements Quarantine {
     private final OwnTopic pieces;
     private final Journal index;
     private final Leftovers leftovers;
+    private final ProducerNotes producers;
+    private final QuarantineEvents events;
     private final JournalSection<Saved> ranges;
 
     /** The saves that have failed or are under way, by their range's ID and the partition's leader epoch. */
@@ -55,7 +61,9 @@ final class QuarantineStore implements Quarantine {
 
     private final Semaphore memory = new Semaphore(Attempt.MEMORY_BYTES, true);
 
-    QuarantineStore(Broker broker, OwnTopic pieces, Journal index, Leftovers leftovers) {
+    QuarantineStore(Broker broker, OwnTopic pieces, Journal index, Leftovers leftovers, ProducerNotes producers) {
+        this.producers = producers;
+        events = new QuarantineEvents(broker);
         this.leftovers = leftovers;
         this.broker = broker;
         this.pieces = pieces;
@@ -71,19 +79,26 @@ final class QuarantineStore implements Quarantine {
         calls.serve(
                 Quarantined.ListReads.class,
                 Access.READ,
-                (call, caller) -> new Quarantined.AllReads(index.values(READS, Quarantined.Reads.class)));
-        calls.serve(Quarantined.PurgeQuarantine.class, Access.OPERATE, (call, caller) -> purge(call.ids()));
+                (call, caller) -> new Quarantined.AllReads(index.values(READS, Quarantined.Reads.class), producers.all(), index.values(PURGED, Quarantined.Purged.class)));
+        calls.serve(Quarantined.PurgeQuarantine.class, Access.OPERATE, this::purge);
         calls.serve(Quarantined.NoteReplay.class, Access.OPERATE, (call, caller) -> {
-            index.put(INDEX + call.range().id(), call.range());
+            String id = call.range().id();
+            Saved saved = ranges.get(id).orElseThrow(() -> new Refusal(id + " has been purged; list the quarantine again."));
+            index.put(INDEX + id, saved.with(Objects.requireNonNull(call.range().replay())));
             return Done.DONE;
         });
     }
 
     @Override
-    public Suffix save(Link link, UnifiedLog log, long start, long end) {
+    public Suffix save(Link link, UnifiedLog log, long start, long end, List<AbortedTransaction> undone) {
         TopicPartition source = log.topicPartition();
         Suffix range = new Suffix(source.topic(), source.partition(), start, end);
-        if (start >= end) {
+        TransactionParts parts = isOldWriters(link, log)
+                ? new TransactionParts(
+                        log, start, undone, TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of())
+                : null;
+        // A log that a save has left shorter ends in transactions whose outcome was in that range.
+        if (start >= end && (parts == null || parts.isEmpty() || hasSaved(link, source))) {
             return range;
         }
         UUID topicId = LinkView.id(log.topicId().orElseThrow());
@@ -109,11 +124,27 @@ final class QuarantineStore implements Quarantine {
                     attempt.bytes,
                     attempt.storePartition,
                     attempt.offsets,
-                    null);
+                    null,
+                    parts == null ? null : parts.save(id, end, pieces, attempt.storePartition));
         });
         index.put(INDEX + id, saved.droppedIn(link));
         attempts.remove(attemptKey);
         return range;
+    }
+
+    @Override
+    public boolean mayHoldLostCommit(Link link, UnifiedLog log) {
+        return isOldWriters(link, log) && TransactionParts.endsInTransaction(log);
+    }
+
+    private boolean isOldWriters(Link link, UnifiedLog log) {
+        return producers.applies(link)
+                && EpochBands.bandOf(log.leaderEpochCache().epochForOffset(log.logEndOffset() - 1).orElse(0)) < link.generation();
+    }
+
+    private boolean hasSaved(Link link, TopicPartition partition) {
+        return saved(link.name(), link.generation()).stream()
+                .anyMatch(range -> range.topic().equals(partition.topic()) && range.partition() == partition.partition());
     }
 
     /** The same for the same records, whichever replica saves them: offsets and an epoch name records for good. */
@@ -129,6 +160,7 @@ final class QuarantineStore implements Quarantine {
     public List<Suffix> saved(String link, int generation) {
         return all(saved -> saved.link().equals(link) && saved.generation() == generation).stream()
                 .map(Saved::range)
+                .filter(range -> range.suffixStart() < range.suffixEnd())
                 .toList();
     }
 
@@ -170,28 +202,40 @@ final class QuarantineStore implements Quarantine {
                 .findFirst();
     }
 
-    private Listing purge(Set<String> ids) {
-        List<Saved> doomed = all(saved -> ids.contains(saved.id()));
+    private Listing purge(Quarantined.PurgeQuarantine call, Caller caller) {
+        List<Saved> doomed = all(saved -> call.ids().contains(saved.id()));
+        for (Saved saved : doomed) {
+            if (saved.replayUnfinished() && !call.evenUnfinished()) {
+                throw new Refusal("The replay of " + saved.id() + " has not ended; repeat it before the purge.");
+            }
+        }
+        events.purged(doomed, caller);
         for (Saved saved : doomed) {
             Optional<String> attempt = saved.pieces().stream()
                     .findFirst()
                     .flatMap(first -> stored(saved.storePartition(), first))
                     .map(record -> Utils.utf8(record.key()).split("/", 2)[0]);
+            Quarantined.Transactions parts = saved.transactions();
+            if (parts != null && !parts.committers().isEmpty()) {
+                index.put(PURGED + saved.id(), new Quarantined.Purged(saved.link(), saved.generation(), parts.committers()));
+            }
             index.remove(INDEX + saved.id());
             leftovers.purged(saved);
-
-            for (int from = 0; attempt.isPresent() && from < saved.pieces().size(); from += TOMBSTONES_PER_BATCH) {
-                pieces.append(
-                        saved.storePartition(),
-                        IntStream.range(
-                                        from,
-                                        Math.min(
-                                                from + TOMBSTONES_PER_BATCH,
-                                                saved.pieces().size()))
-                                .mapToObj(piece -> new LogCalls.Entry(attempt.get() + "/" + piece, null))
-                                .toList());
+            attempt.ifPresent(key -> removePieces(saved, key, saved.pieces().size()));
+            if (parts != null) {
+                removePieces(saved, parts.key(), parts.pieces().size());
             }
         }
         return new Listing(doomed);
+    }
+
+    private void removePieces(Saved saved, String key, int count) {
+        for (int from = 0; from < count; from += TOMBSTONES_PER_BATCH) {
+            pieces.append(
+                    saved.storePartition(),
+                    IntStream.range(from, Math.min(from + TOMBSTONES_PER_BATCH, count))
+                            .mapToObj(piece -> new LogCalls.Entry(key + "/" + piece, null))
+                            .toList());
+        }
     }
 }

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The component that keeps a cluster's history and quarantine. */
 public final class RecordKeeper implements Component, History {
-    private static final String EVENTS = "event/";
+    static final String EVENTS = "event/";
     private static final int QUARANTINE_PARTITIONS = 12;
 
     private final Broker broker;
@@ -36,7 +36,9 @@ public final class RecordKeeper implements Component, History {
         leftovers = new Leftovers(broker, quarantine);
         new LogCalls(broker);
         broker.provide(History.class, this);
-        broker.provide(Quarantine.class, new QuarantineStore(broker, quarantine, journal, leftovers));
+        ProducerNotes producers = new ProducerNotes(broker, journal);
+        broker.provide(ProducerNotes.class, producers);
+        broker.provide(Quarantine.class, new QuarantineStore(broker, quarantine, journal, leftovers, producers));
         broker.calls()
                 .serve(
                         Operator.ReadHistory.class,
@@ -61,6 +63,11 @@ public final class RecordKeeper implements Component, History {
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
         broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);
+        broker.threads().repeat("history", Trimmer.EVERY, new Trimmer(broker, journal)::trim);
+    }
+
+    static String key(Event event) {
+        return EVENTS + event.link() + "/" + event.id();
     }
 
     private void createTopics() {
@@ -78,7 +85,7 @@ public final class RecordKeeper implements Component, History {
     public CompletableFuture<Done> record(Event event) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    journal.put(EVENTS + event.link() + "/" + event.id(), event);
+                    journal.put(key(event), event);
                     return Done.DONE;
                 },
                 broker.threads().workers());

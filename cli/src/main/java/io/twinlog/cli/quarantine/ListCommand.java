@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.stream.IntStream;
 import io.twinlog.cli.ClusterCommand;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.Text;
@@ -36,7 +37,8 @@ final class ListCommand extends ClusterCommand {
 
     @Override
     protected void run(Remote cluster) {
-        List<Saved> ranges = selection.of(cluster, options.link());
+        Holdings holdings = new Holdings(cluster, options.link());
+        List<Saved> ranges = selection.of(holdings, output);
         Grouping grouping = by;
         if (grouping == null) {
             output.result(new Listing(ranges), () -> table(ranges));
@@ -44,15 +46,14 @@ final class ListCommand extends ClusterCommand {
         }
         Map<String, Long> counts = new TreeMap<>();
         if (grouping == Grouping.TOPIC) {
-            ranges.forEach(saved -> counts.merge(saved.range().topic(), saved.records(), Long::sum));
+            ranges.forEach(saved -> counts.merge(saved.range().topic(), RangeReader.records(saved), Long::sum));
         } else if (grouping == Grouping.GROUP) {
-            Readers readers = new Readers(cluster, ranges);
-            RangeReader.each(cluster, ranges, output, range -> readers.count(range, counts));
+            Readers readers = new Readers(holdings, ranges);
+            holdings.each(ranges, output, range -> readers.count(range, counts));
         } else {
             Function<LostRecord, String> name =
-                    grouping == Grouping.PRODUCER ? ListCommand::producer : ListCommand::transaction;
-            RangeReader.each(
-                    cluster,
+                    grouping == Grouping.PRODUCER ? LostRecord::sender : ListCommand::transaction;
+            holdings.each(
                     ranges,
                     output,
                     range -> range.forEach(record -> counts.merge(name.apply(record), 1L, Long::sum)));
@@ -69,8 +70,14 @@ final class ListCommand extends ClusterCommand {
                                 "RECORDS"));
     }
 
-    private static String producer(LostRecord record) {
-        return Objects.toString(record.producerId(), "none");
+    private static String replayed(Saved saved) {
+        if (saved.replayUnfinished()) {
+            return "UNFINISHED";
+        }
+        List<Long> runs = saved.replay() == null ? List.of() : saved.replay().done();
+        return Long.toString(IntStream.range(0, runs.size() / 2)
+                .mapToLong(run -> runs.get(2 * run + 1) - runs.get(2 * run))
+                .sum());
     }
 
     private static String transaction(LostRecord record) {
@@ -78,13 +85,11 @@ final class ListCommand extends ClusterCommand {
         return record.transaction() == null
                 ? "none"
                 : "producer %s, %s in %s-%d%s"
-                        .formatted(producer(record), record.transaction(), record.topic(), record.partition(), end);
+                        .formatted(record.sender(), record.transaction(), record.topic(), record.partition(), end);
     }
 
     private static String table(List<Saved> ranges) {
-        return ranges.isEmpty()
-                ? "No such range is in quarantine."
-                : Text.table(
+        return Text.table(
                         ranges,
                         Integer.MAX_VALUE,
                         saved -> List.of(
@@ -92,9 +97,9 @@ final class ListCommand extends ClusterCommand {
                                 saved.generation(),
                                 saved.range().suffixStart(),
                                 saved.range().suffixEnd(),
-                                saved.records(),
+RangeReader.records(saved),
                                 saved.bytes(),
-                                saved.replay() == null ? "no" : "yes"),
+                                replayed(saved)),
                         "ID",
                         "GENERATION",
                         "START",

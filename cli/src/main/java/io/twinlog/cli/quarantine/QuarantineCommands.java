@@ -40,15 +40,10 @@ public final class QuarantineCommands {
 
         @Override
         protected void run(Remote cluster) {
-            // The command line's own writer flushes each line.
-            PrintWriter out = new PrintWriter(new java.io.BufferedWriter(output.out(), 1 << 16));
-            RangeReader.each(
-                    cluster,
-                    selection.of(cluster, options.link()),
-                    output,
-                    range -> range.forEach(record -> out.println(Json.write(record))));
-            if (out.checkError()) {
-                throw new Refusal("The export could not be written in full; check the free space and repeat it.");
+            Holdings holdings = new Holdings(cluster, options.link());
+            List<Saved> ranges = selection.of(holdings, output);
+            try (JsonLines lines = new JsonLines(output)) {
+                holdings.each(ranges, output, lines::print);
             }
         }
     }
@@ -69,12 +64,20 @@ public final class QuarantineCommands {
         @Option(names = "--all", description = "Every range.")
         boolean all;
 
+        @Option(names = "--abandon-replay", description = "Also ranges whose replay was interrupted and will not be repeated.")
+        boolean abandonReplay;
+
         @Override
         protected void run(Remote cluster) {
             selection.requireChoice(all);
-            List<String> ids = selection.of(cluster, options.link()).stream()
-                    .map(Saved::id)
-                    .toList();
+            List<Saved> ranges = selection.of(new Holdings(cluster, options.link()), output);
+            for (Saved saved : ranges) {
+                if (saved.replayUnfinished() && !abandonReplay) {
+                    throw new Refusal("Nothing was purged, since a replay of " + saved.id()
+                            + " has not ended; repeat that replay, or add --abandon-replay.");
+                }
+            }
+            List<String> ids = ranges.stream().map(Saved::id).toList();
             confirmation.ask("Delete " + Text.count(ids.size(), "range") + ", which may be the last copy?");
             List<Set<String>> parts = new ArrayList<>();
             for (int from = 0; from < ids.size(); from += RANGES_A_CALL) {
@@ -82,7 +85,7 @@ public final class QuarantineCommands {
             }
             Listing purged = new Listing(new ArrayList<>());
             Progress progress = new Progress(output, ids.size());
-            Ahead.each(parts, part -> cluster.order(new Quarantined.PurgeQuarantine(part)), part -> {
+            Ahead.each(parts, part -> cluster.order(new Quarantined.PurgeQuarantine(part, abandonReplay)), part -> {
                 purged.ranges().addAll(part.ranges());
                 progress.add(part.ranges().size());
             });

@@ -1,55 +1,77 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.cli.Output;
-import io.twinlog.cli.Remote;
-import io.twinlog.core.call.Quarantined;
-import io.twinlog.core.call.Quarantined.Saved;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.function.Consumer;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
-import java.util.stream.Stream;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.twinlog.core.call.Quarantined;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import io.twinlog.core.Refusal;
+import io.twinlog.cli.Remote;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import org.apache.kafka.common.utils.Utils;
+import io.twinlog.core.call.Quarantined.Saved;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.Records;
 
-/** Decodes one saved range, a piece at a time. */
+/** Decodes one saved range, a piece at a time. The earlier parts of its transactions come first. */
 final class RangeReader {
     private static final int KEPT_BYTES = 4 << 20;
 
     private final Saved saved;
     private final LongFunction<byte[]> pieces;
-    private @Nullable Map<Long, NavigableMap<Long, String>> markers;
+    private final Map<Long, String> names;
+    private @Nullable Map<Long, NavigableMap<Long, End>> markers;
 
-    RangeReader(Saved saved, LongFunction<byte[]> pieces) {
+    /**
+     * How a transaction ended in this partition.
+     *
+     * @param offset that of its marker; null if it has none
+     * @param producerEpoch that of its marker; -1 if it has none
+     */
+    record End(String outcome, @Nullable Long offset, int producerEpoch) {}
+
+    RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names) {
         this.saved = saved;
         this.pieces = pieces;
+        this.names = names;
     }
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
-    static RangeReader of(Remote cluster, Saved saved) {
+    static RangeReader of(Remote cluster, Saved saved, Map<Long, String> names) {
         LongFunction<byte[]> fetch = piece -> cluster.ask(new Quarantined.ReadQuarantine(saved.storePartition(), piece))
                 .batches();
-        if (saved.bytes() > KEPT_BYTES) {
-            return new RangeReader(saved, fetch);
+        if (!isSmall(saved)) {
+            return new RangeReader(saved, fetch, names);
         }
         Map<Long, byte[]> kept = new HashMap<>();
-        saved.pieces().forEach(piece -> kept.put(piece, fetch.apply(piece)));
-        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)));
+        piecesOf(saved).forEach(piece -> kept.put(piece, fetch.apply(piece)));
+        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)), names);
     }
 
-    static void each(Remote cluster, List<Saved> ranges, Output output, Consumer<RangeReader> action) {
-        Progress progress = new Progress(output, ranges.size());
-        Ahead.each(ranges, saved -> of(cluster, saved), action.andThen(done -> progress.add(1)));
+    private static boolean isSmall(Saved saved) {
+        return saved.bytes() <= KEPT_BYTES
+                && (saved.transactions() == null || saved.transactions().pieces().size() <= 1);
+    }
+
+    private static List<Long> piecesOf(Saved saved) {
+        return saved.transactions() == null
+                ? saved.pieces()
+                : Stream.concat(saved.transactions().pieces().stream(), saved.pieces().stream()).toList();
+    }
+
+    /** With those from before the cut. */
+    static long records(Saved saved) {
+        return saved.records() + (saved.transactions() == null ? 0 : saved.transactions().records());
     }
 
     Saved saved() {
@@ -57,45 +79,63 @@ final class RangeReader {
     }
 
     void forEach(Consumer<LostRecord> action) {
-        forEachBatch(batch -> {
-            if (batch.isControlBatch()) {
-                return;
+        forEachBatch(batch -> decode(batch, endOf(batch), action));
+    }
+
+    /** @param end as {@link #endOf} gives it. Any thread may decode. */
+    void decode(RecordBatch batch, @Nullable End end, Consumer<LostRecord> action) {
+        if (batch.isControlBatch()) {
+            return;
+        }
+        long cut = saved.range().suffixStart();
+        boolean beforeCut = batch.lastOffset() < cut;
+        for (Record record : batch) {
+            if (beforeCut || record.offset() >= cut) {
+                action.accept(new LostRecord(
+                        saved.range().topic(),
+                        saved.range().partition(),
+                        record.offset(),
+                        record.timestamp(),
+                        Utils.toNullableArray(record.key()),
+                        Utils.toNullableArray(record.value()),
+                        record.headers().length == 0 ? List.of() : Stream.of(record.headers())
+                                .map(header -> new LostRecord.Header(header.key(), header.value()))
+                                .toList(),
+                        batch.hasProducerId() ? batch.producerId() : null,
+                        batch.producerEpoch(),
+                        end == null ? null : names.get(batch.producerId()),
+                        end == null ? null : end.outcome(),
+                        end == null ? null : end.offset(),
+                        beforeCut));
             }
-            Map.Entry<Long, String> end =
-                    batch.isTransactional() ? markersOf(batch.producerId()).higherEntry(batch.lastOffset()) : null;
-            String outcome = end != null ? end.getValue() : batch.isTransactional() ? LostRecord.OPEN : null;
-            for (Record record : batch) {
-                if (record.offset() >= saved.range().suffixStart()) {
-                    action.accept(new LostRecord(
-                            saved.range().topic(),
-                            saved.range().partition(),
-                            record.offset(),
-                            record.timestamp(),
-                            Utils.toNullableArray(record.key()),
-                            Utils.toNullableArray(record.value()),
-                            Stream.of(record.headers())
-                                    .map(header -> new LostRecord.Header(header.key(), header.value()))
-                                    .toList(),
-                            batch.hasProducerId() ? batch.producerId() : null,
-                            outcome,
-                            end == null ? null : end.getKey()));
-                }
-            }
-        });
+        }
+    }
+
+    /** Null for a batch outside transactions, and for a marker. */
+    @Nullable
+    End endOf(RecordBatch batch) {
+        if (!batch.isTransactional() || batch.isControlBatch()) {
+            return null;
+        }
+        Map.Entry<Long, End> marker = markersOf(batch.producerId()).higherEntry(batch.lastOffset());
+        if (marker != null) {
+            return marker.getValue();
+        }
+        boolean decided = saved.transactions() != null && saved.transactions().unmarked().contains(batch.producerId());
+        return new End(decided ? LostRecord.COMMITTED : LostRecord.OPEN, null, -1);
     }
 
     /** An outcome comes after its records, so a range with transactions is read twice rather than held in memory. */
-    private NavigableMap<Long, String> markersOf(long producerId) {
+    private NavigableMap<Long, End> markersOf(long producerId) {
         if (markers == null) {
-            Map<Long, NavigableMap<Long, String>> found = new HashMap<>();
+            Map<Long, NavigableMap<Long, End>> found = new HashMap<>();
             forEachBatch(batch -> {
                 for (Record record : batch.isControlBatch() ? batch : List.<Record>of()) {
+                    String outcome = ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT
+                            ? LostRecord.COMMITTED
+                            : LostRecord.ABORTED;
                     found.computeIfAbsent(batch.producerId(), id -> new TreeMap<>())
-                            .put(
-                                    record.offset(),
-                                    ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT
-                                            ? LostRecord.COMMITTED
-                                            : LostRecord.ABORTED);
+                            .put(record.offset(), new End(outcome, record.offset(), batch.producerEpoch()));
                 }
             });
             markers = found;
@@ -103,11 +143,45 @@ final class RangeReader {
         return markers.getOrDefault(producerId, Collections.emptyNavigableMap());
     }
 
-    private void forEachBatch(Consumer<RecordBatch> action) {
-        for (long piece : saved.pieces()) {
-            MemoryRecords.readableRecords(ByteBuffer.wrap(pieces.apply(piece)))
-                    .batches()
-                    .forEach(action);
+    void forEachBatch(Consumer<RecordBatch> action) {
+        Joiner joiner = new Joiner(action);
+        if (isSmall(saved)) {
+            piecesOf(saved).forEach(piece -> joiner.add(pieces.apply(piece)));
+        } else {
+            Ahead.each(piecesOf(saved), pieces::apply, joiner::add);
+        }
+        if (joiner.begun.size() > 0) {
+            throw new Refusal("The quarantined range " + saved.id() + " ends in the middle of a batch.");
+        }
+    }
+
+    /** A piece may end anywhere in a batch. */
+    private static final class Joiner {
+        private final Consumer<RecordBatch> action;
+        private ByteArrayOutputStream begun = new ByteArrayOutputStream();
+        private int needed;
+
+        Joiner(Consumer<RecordBatch> action) {
+            this.action = action;
+        }
+
+        void add(byte[] piece) {
+            byte[] bytes = piece;
+            if (begun.size() > 0) {
+                begun.writeBytes(piece);
+                if (begun.size() < needed) {
+                    return;
+                }
+                bytes = begun.toByteArray();
+                begun = new ByteArrayOutputStream();
+            }
+            MemoryRecords records = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes));
+            records.batches().forEach(action);
+            int used = records.validBytes();
+            begun.write(bytes, used, bytes.length - used);
+            needed = begun.size() < Records.LOG_OVERHEAD
+                    ? 0
+                    : Records.LOG_OVERHEAD + ByteBuffer.wrap(bytes).getInt(used + Records.SIZE_OFFSET);
         }
     }
 }

@@ -21,9 +21,9 @@ final class Readers {
 
     private final Map<Place, Map<String, Long>> committed = new HashMap<>();
 
-    Readers(Remote cluster, List<Saved> ranges) {
+    Readers(Holdings holdings, List<Saved> ranges) {
         Set<List<Object>> noted = new HashSet<>();
-        for (Reads reads : cluster.ask(new Quarantined.ListReads()).reads()) {
+        for (Reads reads : holdings.notes().reads()) {
             noted.add(List.of(reads.link(), reads.generation()));
             reads.byGroup().forEach((group, suffixes) -> {
                 for (Suffix read : suffixes) {
@@ -36,7 +36,7 @@ final class Readers {
             });
         }
         Set<List<Object>> known = new HashSet<>();
-        for (Event event : cluster.ask(new Operator.ReadHistory(null)).events()) {
+        for (Event event : holdings.events()) {
             FlipReport report = event.report();
             if (report != null
                     && report.kind() == FlipReport.Kind.REJOIN
@@ -45,7 +45,8 @@ final class Readers {
             }
         }
         for (Saved saved : ranges) {
-            if (!known.contains(List.<Object>of(saved.generation(), saved.range()))) {
+            boolean rejoined = saved.transactions() != null && noted.contains(List.<Object>of(saved.link(), saved.generation()));
+            if (!rejoined && !known.contains(List.<Object>of(saved.generation(), saved.range()))) {
                 throw new Refusal(
                         "This cluster does not know which groups read " + saved.id()
                                 + ", since only an old writer's rejoin notes that; ask that cluster, or choose with --generation.");

@@ -1,33 +1,41 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.cli.ClusterCommand;
-import io.twinlog.cli.Confirmation;
-import io.twinlog.cli.PeerOptions;
-import io.twinlog.cli.Remote;
-import io.twinlog.cli.Text;
-import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.Quarantined.Saved;
-import io.twinlog.core.link.Link;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import io.twinlog.cli.ClusterCommand;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.twinlog.cli.Confirmation;
 import org.apache.kafka.common.KafkaException;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
+import io.twinlog.core.link.Link;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Mixin;
+import io.twinlog.core.call.NoAnswer;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.twinlog.cli.PeerOptions;
+import io.twinlog.core.Refusal;
+import io.twinlog.cli.Remote;
+import java.util.Set;
+import io.twinlog.cli.Text;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import io.twinlog.cli.quarantine.LostTransactions.Unit;
+import io.twinlog.cli.quarantine.Replayer.Loss;
+import io.twinlog.core.call.Quarantined.Saved;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "replay",
         description = "Write chosen records to the writer again, once, with the header " + RangeReplay.HEADER + ".",
-        footer = "  twinlog quarantine replay --bootstrap-server east-1:9092 --writer west-1:9092 --topic payments")
+        footer = {
+            "  twinlog quarantine replay --bootstrap-server east-1:9092 --writer west-1:9092 --topic payments",
+            "  twinlog quarantine replay --bootstrap-server east-1:9092 --writer west-1:9092 --all \\",
+            "      --transactions committed --dry-run"
+        })
 final class ReplayCommand extends ClusterCommand {
     @Mixin
     Selection selection;
@@ -65,42 +73,128 @@ final class ReplayCommand extends ClusterCommand {
     @Nullable
     Long producerId;
 
+    @Option(names = "--transactional-id", paramLabel = "ID", description = "Only this producer's transactions.")
+    @Nullable
+    String transactionalId;
+
     @Option(
             names = "--transactions",
-            split = ",",
-            paramLabel = "OUTCOME",
-            description =
-                    "Also records of transactions that were committed, open or aborted here. Such a transaction's earlier records may lie before the cut, so it may not be whole.")
-    Set<Outcome> transactions = new HashSet<>();
+            paramLabel = "committed",
+            description = "Also the transactions that had committed, each whole or not at all.")
+    @Nullable
+    String transactions;
+
+    @Option(
+            names = "--overwrite-newer",
+            description = "In compacted topics, also write a key that has had a newer value since.")
+    boolean overwriteNewer;
 
     @Option(names = "--dry-run", description = "Count the records and write nothing.")
     boolean dryRun;
 
-    enum Outcome {
-        COMMITTED,
-        OPEN,
-        ABORTED
+    @Override
+    protected void run(Remote cluster) {
+        selection.requireChoice(all || transactionalId != null);
+        if (transactions != null && !transactions.equalsIgnoreCase(LostRecord.COMMITTED)) {
+            throw new Refusal("Only --transactions committed can be replayed, since open and aborted ones never took effect;"
+                    + " 'quarantine export' prints their records.");
+        }
+        Holdings holder = new Holdings(cluster, options.link());
+        List<Saved> ranges = selection.of(holder, output);
+        if (transactionalId != null && !holder.names().containsValue(transactionalId)) {
+            throw new Refusal("This cluster has noted no transactional ID '" + transactionalId + "'; 'twinlog lost' lists them.");
+        }
+        LostTransactions survey = new LostTransactions();
+        holder.each(withTransactions() ? wholeLosses(holder, ranges) : ranges, output, survey::read);
+        if (!dryRun) {
+            confirmation.ask("Write the chosen records of %s to the writer at %s?".formatted(Text.count(ranges.size(), "range"), writer.get(0)));
+        }
+        long largest = survey.committed().stream().mapToLong(unit -> withTransactions() ? unit.bytes : 0).max().orElse(0);
+        try (Remote target = options.connect(writer, writerConfig);
+                WriterLogs logs = new WriterLogs(target.clientSettings());
+                ReplayProducer producer = dryRun ? null : new ReplayProducer(target.clientSettings(), survey.codec(), Math.max(largest, survey.largestBatch()))) {
+            show(ranges, replay(holder, ranges, survey, new Replayer.Target(logs, producer, overwriteNewer)));
+        } catch (KafkaException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            throw new Refusal("The replay stopped (" + cause.getMessage() + "); "
+                    + (cause instanceof RecordTooLargeException
+                            ? "raise the topic's max.message.bytes"
+                            : "check that --writer names the writer")
+                    + " and repeat it, which writes no record twice.");
+        }
     }
 
-    private List<RangeReplay.Outcome> replay(Remote cluster, Replayer replayer, List<Saved> ranges) {
+    private boolean withTransactions() {
+        return transactions != null || transactionalId != null;
+    }
+
+    /** Any range of the same loss may hold a part of a chosen transaction. */
+    private static List<Saved> wholeLosses(Holdings holder, List<Saved> ranges) {
+        Set<Loss> losses = ranges.stream().map(Loss::of).collect(Collectors.toSet());
+        for (Link link : holder.links()) {
+            Optional<String> unsaved = holder.unsaved(link);
+            if (unsaved.isPresent() && losses.contains(new Loss(link.name(), link.generation()))) {
+                throw new Refusal("Not all parts of the transactions are saved yet: " + unsaved.get() + ".");
+            }
+        }
+        return holder.ranges().stream().filter(saved -> losses.contains(Loss.of(saved))).toList();
+    }
+
+    private ReplayTally replay(Holdings holder, List<Saved> ranges, LostTransactions survey, Replayer.Target target) {
         List<Remote> peers = new ArrayList<>();
         try {
-            replayer.learnFrom(cluster);
-            for (Link link : skipPeer
-                    ? List.<Link>of()
-                    : cluster.ask(new Operator.ListLinks()).links()) {
+            Fates fates = new Fates(target.logs());
+            // Listed again, now that an earlier replay is fenced.
+            fates.learnFrom(new Holdings(holder.cluster, null));
+            for (Link link : skipPeer ? List.<Link>of() : holder.links()) {
                 if (ranges.stream().anyMatch(saved -> mayHaveTwin(saved, link))) {
                     peers.add(
-                            replayer.writer().clusterId().equals(link.spec().peerClusterId())
-                                    ? options.connect(replayer.writer().brokers(), writerConfig)
+                            target.logs().clusterId().equals(link.spec().peerClusterId())
+                                    ? options.connect(target.logs().brokers(), writerConfig)
                                     : peerOptions.connect(link.spec(), options));
                 }
             }
-            peers.forEach(peer -> learn(replayer, peer));
-            return replayer.replay(ranges, this::chosen, new Progress(output, ranges.size()));
+            peers.forEach(peer -> learn(fates, peer));
+            Replayer replayer = new Replayer(holder, target, fates);
+            replayer.replayRecords(
+                    ranges,
+                    record -> transactionalId == null && (producerId == null || producerId.equals(record.producerId())),
+                    new Progress(output, ranges.size()));
+            if (withTransactions()) {
+                replayer.replayTransactions(whole(holder, ranges, survey, replayer.tally));
+            }
+            replayer.finish();
+            return replayer.tally;
         } finally {
             peers.forEach(Remote::close);
         }
+    }
+
+    /** The chosen transactions, less those that cannot be written whole. */
+    private List<Unit> whole(Holdings holder, List<Saved> ranges, LostTransactions survey, ReplayTally tally) {
+        Set<String> chosen = ranges.stream().map(Saved::id).collect(Collectors.toSet());
+        List<Unit> whole = new ArrayList<>();
+        for (Unit unit : survey.committed()) {
+            long producer = unit.key.producerId();
+            String name = holder.names().getOrDefault(producer, Long.toString(producer));
+            if (Collections.disjoint(chosen, unit.records.keySet())
+                    || (producerId != null && producerId != producer)
+                    || (transactionalId != null && !transactionalId.equals(name))) {
+                continue;
+            }
+            survey.flaw(unit, holder.notes().purged())
+                    .or(() -> unit.ranges.stream()
+                            .filter(saved -> !chosen.contains(saved.id()))
+                            .map(saved -> "it also wrote to " + RangeReplay.target(saved) + ", which is not chosen")
+                            .min(Comparator.naturalOrder()))
+                    .ifPresentOrElse(
+                            reason -> {
+                                tally.leftOut(name, reason);
+                                unit.records.forEach((id, records) -> tally.add(id, ReplayTally.Count.NOT_WHOLE, records));
+                            },
+                            () -> whole.add(unit));
+        }
+        return whole;
     }
 
     /** An old writer saves nothing until it rejoins, and its successor writes alone until then. */
@@ -111,9 +205,9 @@ final class ReplayCommand extends ClusterCommand {
         return saved.link().equals(link.name()) && !notBackYet;
     }
 
-    private static void learn(Replayer replayer, Remote peer) {
+    private static void learn(Fates fates, Remote peer) {
         try {
-            replayer.learnFrom(peer);
+            fates.learnFrom(new Holdings(peer, null));
         } catch (NoAnswer | Refusal e) {
             throw new Refusal(
                     "Nothing was written, since the other cluster may have replayed the same records and cannot be asked;"
@@ -121,39 +215,27 @@ final class ReplayCommand extends ClusterCommand {
         }
     }
 
-    private boolean chosen(LostRecord record) {
-        return (producerId == null || producerId.equals(record.producerId()))
-                && (record.transaction() == null
-                        || transactions.contains(
-                                Outcome.valueOf(record.transaction().toUpperCase(Locale.ROOT))));
-    }
-
-    @Override
-    protected void run(Remote cluster) {
-        selection.requireChoice(all);
-        if (!dryRun) {
-            confirmation.ask("Write the chosen records to the writer?");
-        }
-        try (Remote target = options.connect(writer, writerConfig);
-                Replayer replayer = new Replayer(cluster, target.clientSettings(), dryRun)) {
-            // Listed only now that an earlier replay is fenced.
-            List<RangeReplay.Outcome> outcomes = replay(cluster, replayer, selection.of(cluster, options.link()));
-            output.result(
-                    Map.of("dry_run", dryRun, "ranges", outcomes),
-                    () -> Text.table(
-                            outcomes,
-                            Integer.MAX_VALUE,
-                            one -> List.of(
-                                    one.id(), one.replayed(), one.replayedBefore(), one.resent(), one.notChosen()),
-                            "ID",
-                            dryRun ? "WOULD REPLAY" : "REPLAYED",
-                            "REPLAYED BEFORE",
-                            "RESENT BY PRODUCER",
-                            "NOT CHOSEN"));
-        } catch (KafkaException e) {
-            throw new Refusal("The replay stopped ("
-                    + Objects.requireNonNullElse(e.getCause(), e).getMessage()
-                    + "); check that --writer names the writer and repeat it, which writes no record twice.");
-        }
+    private void show(List<Saved> ranges, ReplayTally tally) {
+        List<ReplayTally.Outcome> outcomes = ranges.stream().map(tally::of).toList();
+        String table = Text.table(
+                outcomes,
+                Integer.MAX_VALUE,
+                one -> List.of(one.id(), one.replayed(), one.replayedBefore(), one.resent(), one.superseded(), one.notWhole(), one.notChosen()),
+                "ID",
+                dryRun ? "WOULD REPLAY" : "REPLAYED",
+                "REPLAYED BEFORE",
+                "RESENT BY PRODUCER",
+                "SUPERSEDED",
+                "NOT WHOLE",
+                "NOT CHOSEN");
+        String leftOut = Text.table(
+                tally.leftOut(), 20, one -> List.of(one.producer(), one.reason()), "TRANSACTION LEFT OUT", "BECAUSE");
+        String superseded = outcomes.stream().anyMatch(one -> one.superseded() > 0) && !overwriteNewer
+                ? "\nA superseded key has, or may have had, a newer value in its compacted topic; --overwrite-newer writes it anyway."
+                : "";
+        output.result(
+                Map.of("dry_run", dryRun, "ranges", outcomes, "left_out", tally.leftOut()),
+                () -> table + (leftOut.isEmpty() ? "" : "\n" + leftOut) + superseded);
+        failIf(outcomes.stream().anyMatch(one -> one.notWhole() > 0));
     }
 }

@@ -1,176 +1,176 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.cli.Remote;
-import io.twinlog.core.call.Quarantined;
-import io.twinlog.core.call.Quarantined.Saved;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.Refusal;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import java.util.TreeMap;
+import java.util.UUID;
+import io.twinlog.cli.quarantine.Fates.Held;
+import io.twinlog.cli.quarantine.LostTransactions.Key;
+import io.twinlog.cli.quarantine.LostTransactions.Unit;
+import io.twinlog.core.call.Quarantined.Saved;
 
 /**
- * Writes quarantined records to the writer, each at most once. A batch of ranges goes in one transaction, under one
- * transactional ID, so a second replay fences the first.
+ * Writes quarantined records to the writer, each at most once. A range counts as unfinished from before its first record
+ * is sent until its progress is stored, and the next replay then reads from the writer what was committed.
  */
-final class Replayer implements AutoCloseable {
-    private static final String TRANSACTIONAL_ID = "twinlog-replay";
-    private static final int RANGES_A_BATCH = 500;
-    private static final long RECORDS_A_BATCH = 200_000;
-    private static final long BYTES_A_BATCH = 128 << 20;
+final class Replayer {
+    private static final long TRANSACTION_BYTES_A_ROUND = 128 << 20;
 
-    private final Remote holder;
-    private final WriterLogs logs;
-    private final @Nullable KafkaProducer<byte[], byte[]> producer;
+    final ReplayTally tally = new ReplayTally();
+    private final Holdings holder;
+    private final Target target;
+    private final Fates fates;
+    private final UUID run = UUID.randomUUID();
+    private final Map<Loss, List<Saved>> written = new HashMap<>();
 
-    /** Ranges from which something was replayed, on either cluster. */
-    private final Map<TopicPartition, List<Held>> earlier = new HashMap<>();
+    /**
+     * @param producer null in a dry run
+     * @param overwrites whether an older value may replace a newer one in a compacted topic
+     */
+    record Target(WriterLogs logs, @Nullable ReplayProducer producer, boolean overwrites) {}
 
-    private record Held(Remote cluster, Saved saved) {}
+    record Loss(String link, int generation) {
+        static Loss of(Saved saved) {
+            return new Loss(saved.link(), saved.generation());
+        }
+    }
 
-    Replayer(Remote holder, Map<String, Object> writerSettings, boolean dryRun) {
+    Replayer(Holdings holder, Target target, Fates fates) {
         this.holder = holder;
-        Map<String, Object> settings = new HashMap<>(writerSettings);
-        logs = new WriterLogs(settings);
-        settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, TRANSACTIONAL_ID);
-        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, 600_000);
-        settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 32 << 20);
-        producer = dryRun ? null : new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-        if (producer != null) {
-            producer.initTransactions();
-        }
+        this.target = target;
+        this.fates = fates;
     }
 
-    WriterLogs writer() {
-        return logs;
-    }
-
-    /** Both clusters may hold a record: the new writer cuts off copies that are also in the old writer's suffix. */
-    void learnFrom(Remote cluster) {
-        cluster.ask(new Quarantined.ListQuarantine(null)).ranges().forEach(saved -> remember(cluster, saved));
-    }
-
-    private void remember(Remote cluster, Saved saved) {
-        if (saved.replay() != null) {
-            earlier.computeIfAbsent(RangeReplay.target(saved), same -> new ArrayList<>())
-                    .add(new Held(cluster, saved));
-        }
-    }
-
-    List<RangeReplay.Outcome> replay(List<Saved> ranges, Predicate<LostRecord> chosen, Progress progress) {
-        List<RangeReplay.Outcome> outcomes = new ArrayList<>();
-        for (List<Saved> batch : batches(ranges)) {
-            outcomes.addAll(replayBatch(batch, chosen));
+    /** Those outside transactions, in the order of each partition. */
+    void replayRecords(List<Saved> ranges, Predicate<LostRecord> chosen, Progress progress) {
+        Predicate<LostRecord> wanted = chosen.and(record -> record.transaction() == null);
+        for (List<Held> batch : Fates.batches(held(ranges))) {
+            round(batch, wanted, (judged, round) -> judged.forEach(range -> range.reader.forEach(record -> {
+                if (wanted.test(record)) {
+                    round.offer(List.of(new ReplayRound.Item(range, record)));
+                }
+            })));
             progress.add(batch.size());
         }
-        return outcomes;
     }
 
-    /** A partition is in a batch once, so that the later of two ranges learns what the earlier wrote. */
-    private static List<List<Saved>> batches(List<Saved> ranges) {
-        List<List<Saved>> batches = new ArrayList<>();
-        Map<TopicPartition, Saved> batch = new LinkedHashMap<>();
-        long records = 0;
+    /** As many at a time as fit in memory. */
+    void replayTransactions(List<Unit> units) {
+        List<Unit> some = new ArrayList<>();
         long bytes = 0;
-        for (Saved saved : ranges) {
-            if (batch.size() == RANGES_A_BATCH
-                    || records > RECORDS_A_BATCH
-                    || bytes > BYTES_A_BATCH
-                    || batch.containsKey(RangeReplay.target(saved))) {
-                batches.add(List.copyOf(batch.values()));
-                batch.clear();
-                records = 0;
+        for (Unit unit : units) {
+            some.add(unit);
+            bytes += unit.bytes;
+            if (bytes > TRANSACTION_BYTES_A_ROUND) {
+                replayTogether(some);
+                some.clear();
                 bytes = 0;
             }
-            batch.put(RangeReplay.target(saved), saved);
-            records += saved.records();
-            bytes += saved.bytes();
         }
-        if (!batch.isEmpty()) {
-            batches.add(List.copyOf(batch.values()));
+        replayTogether(some);
+    }
+
+    private void replayTogether(List<Unit> units) {
+        Map<Key, List<ReplayRound.Item>> groups = new LinkedHashMap<>();
+        Map<String, Saved> ranges = new TreeMap<>();
+        for (Unit unit : units) {
+            groups.put(unit.key, new ArrayList<>());
+            unit.ranges.forEach(saved -> ranges.put(saved.id(), saved));
         }
-        return batches;
+        Set<Long> producers = units.stream().map(unit -> unit.key.producerId()).collect(Collectors.toSet());
+        Predicate<LostRecord> wanted =
+                record -> LostRecord.COMMITTED.equals(record.transaction()) && producers.contains(record.producerId());
+        round(held(List.copyOf(ranges.values())), wanted, (judged, round) -> {
+            judged.forEach(range -> range.reader.forEach(record -> {
+                var group = wanted.test(record) ? groups.get(Key.of(range.saved, record)) : null;
+                if (group != null) {
+                    group.add(new ReplayRound.Item(range, record));
+                }
+            }));
+            groups.values().forEach(round::offer);
+        });
     }
 
-    private List<RangeReplay.Outcome> replayBatch(List<Saved> batch, Predicate<LostRecord> chosen) {
-        Map<TopicPartition, Long> starts = batch.stream()
-                .collect(Collectors.toMap(
-                        RangeReplay::target, saved -> saved.range().suffixStart()));
-        Map<TopicPartition, Long> ends = logs.ends(starts.keySet());
-        var own = open(batch.stream().map(saved -> new Held(holder, saved)), ends);
-        var twins = open(batch.stream().flatMap(this::twinsOf), ends);
-        twins.forEach((partition, some) -> some.forEach(only(own, partition)::adopt));
-        logs.scan(starts, ends, (partition, record) -> only(own, partition).noteIfResent(record));
-
-        List<RangeReplay> replays = own.values().stream().flatMap(List::stream).toList();
-        if (producer == null) {
-            var counted = replays.stream()
-                    .map(replay -> replay.write(chosen, record -> {}))
-                    .toList();
-            replays.forEach(replay -> remember(holder, replay.noted(null)));
-            return counted;
+    private void round(List<Held> ranges, Predicate<LostRecord> wanted, BiConsumer<List<RangeReplay>, ReplayRound> offer) {
+        if (ranges.isEmpty()) {
+            return;
         }
-        note(replays, replay -> replay.noted(ends.get(RangeReplay.target(replay.saved))));
-        producer.beginTransaction();
-        var outcomes = replays.stream()
-                .map(replay -> replay.write(chosen, producer::send))
-                .toList();
-        producer.commitTransaction();
-        note(replays, replay -> replay.noted(null));
-        replays.forEach(replay -> remember(holder, replay.noted(null)));
-        return outcomes;
+        Fates.Judged judged = fates.judge(ranges, wanted);
+        List<RangeReplay> relevant = judged.ranges().stream().filter(range -> !range.isEmpty()).toList();
+        Set<RangeReplay> begun = new HashSet<>();
+        ReplayRound round = new ReplayRound(target, newerValues(relevant, judged.ends()), tally, touched -> {
+            List<RangeReplay> fresh = touched.stream().filter(begun::add).toList();
+            fresh.forEach(range -> begin(range.saved));
+            note(fresh, range -> range.noted(judged.ends().get(RangeReplay.target(range.saved))));
+        });
+        offer.accept(relevant, round);
+        round.flush();
+        if (target.producer() != null) {
+            judged.ranges().stream().filter(range -> range.saved.replayUnfinished()).forEach(begun::add);
+            note(List.copyOf(begun), range -> range.noted(null));
+        }
+        judged.ranges().forEach(range -> fates.remember(new Held(holder, range.noted(null))));
     }
 
-    private static RangeReplay only(Map<TopicPartition, List<RangeReplay>> replays, TopicPartition partition) {
-        return replays.getOrDefault(partition, List.of()).get(0);
-    }
-
-    private Stream<Held> twinsOf(Saved saved) {
-        return earlier.getOrDefault(RangeReplay.target(saved), List.of()).stream()
-                .filter(twin -> !(twin.cluster() == holder && twin.saved().id().equals(saved.id())))
-                .filter(twin -> twin.saved().range().suffixStart()
-                                < saved.range().suffixEnd()
-                        && saved.range().suffixStart() < twin.saved().range().suffixEnd());
-    }
-
-    /** Reads ranges, and finds out from the writer what their interrupted replays wrote. */
-    private Map<TopicPartition, List<RangeReplay>> open(Stream<Held> ranges, Map<TopicPartition, Long> ends) {
-        Map<TopicPartition, List<RangeReplay>> replays = new LinkedHashMap<>();
-        Map<TopicPartition, Long> unfinished = new HashMap<>();
-        Ahead.each(ranges.toList(), held -> new RangeReplay(RangeReader.of(held.cluster(), held.saved())), replay -> {
-            TopicPartition target = RangeReplay.target(replay.saved);
-            replays.computeIfAbsent(target, same -> new ArrayList<>()).add(replay);
-            Long from = replay.unfinishedFrom();
-            if (from != null) {
-                unfinished.merge(target, from, Math::min);
+    private NewerValues newerValues(List<RangeReplay> ranges, Map<TopicPartition, Long> ends) {
+        NewerValues newer = new NewerValues(target.logs());
+        for (RangeReplay range : ranges) {
+            TopicPartition partition = RangeReplay.target(range.saved);
+            if (!ends.containsKey(partition)) {
+                throw new Refusal("The writer has no partition " + partition + "; create it, or use 'quarantine export'.");
             }
+            WriterLogs.Topic topic = target.logs().topic(partition.topic());
+            if (topic.compacted()) {
+                newer.watch(range, System.currentTimeMillis() - lostAt(range) > topic.remembersMs());
+            }
+        }
+        if (!target.overwrites()) {
+            newer.catchUp();
+        }
+        return newer;
+    }
+
+    /** No later than the cut: a range is saved at the rejoin, which can be days after it. */
+    private long lostAt(RangeReplay range) {
+        long[] latest = {-1};
+        range.reader.forEachBatch(batch -> latest[0] = Math.max(latest[0], batch.maxTimestamp()));
+        return Math.min(latest[0], range.saved.timeMs());
+    }
+
+    private void begin(Saved saved) {
+        written.computeIfAbsent(Loss.of(saved), loss -> {
+                    holder.cluster.order(new Quarantined.NoteReplayRun(run, loss.link(), loss.generation(), 0, false));
+                    return new ArrayList<>();
+                })
+                .add(saved);
+    }
+
+    /** Tells the history that this run has ended. */
+    void finish() {
+        written.forEach((loss, ranges) -> {
+            long records = ranges.stream().map(tally::of).distinct().mapToLong(ReplayTally.Outcome::replayed).sum();
+            holder.cluster.order(new Quarantined.NoteReplayRun(run, loss.link(), loss.generation(), records, true));
         });
-        logs.scan(unfinished, ends, (partition, record) -> {
-            replays.getOrDefault(partition, List.of()).forEach(replay -> replay.noteIfReplayed(record));
-            return true;
-        });
-        return replays;
+    }
+
+    private List<Held> held(List<Saved> ranges) {
+        return ranges.stream().map(saved -> new Held(holder, saved)).toList();
     }
 
     private void note(List<RangeReplay> replays, Function<RangeReplay, Saved> state) {
-        Ahead.each(replays, replay -> holder.order(new Quarantined.NoteReplay(state.apply(replay))), done -> {});
-    }
-
-    @Override
-    public void close() {
-        logs.close();
-        if (producer != null) {
-            producer.close(Duration.ofSeconds(5));
-        }
+        Ahead.each(replays, replay -> holder.cluster.order(new Quarantined.NoteReplay(state.apply(replay))), done -> {});
     }
 }

@@ -1,5 +1,8 @@
 package io.twinlog.cli.quarantine;
 
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.clients.admin.Config;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
@@ -26,17 +29,38 @@ final class WriterLogs implements AutoCloseable {
     private static final Duration READ_LIMIT = Duration.ofSeconds(90);
 
     private final Admin admin;
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Map<String, Object> reading;
+    private final Map<String, KafkaConsumer<byte[], byte[]>> consumers = new HashMap<>();
+    private final Map<String, Topic> topics = new HashMap<>();
+
+    /** @param remembersMs for how long a compacted topic surely shows that a key was written or deleted */
+    record Topic(int maxBytes, boolean compacted, long remembersMs) {
+        static Topic of(Config config) {
+            String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+            long tombstonesMs = Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
+            long recordsMs = Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value());
+            boolean expires = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE) && recordsMs >= 0;
+            return new Topic(
+                    Integer.parseInt(config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG).value()),
+                    policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+                    expires ? Math.min(tombstonesMs, recordsMs) : tombstonesMs);
+        }
+    }
 
     WriterLogs(Map<String, Object> settings) {
         admin = Admin.create(settings);
-        Map<String, Object> reading = new HashMap<>(settings);
+        reading = new HashMap<>(settings);
         reading.remove(ConsumerConfig.GROUP_ID_CONFIG);
-        reading.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         reading.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         reading.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         reading.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
-        consumer = new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    Topic topic(String name) {
+        return topics.computeIfAbsent(name, absent -> {
+            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+            return Topic.of(await(admin.describeConfigs(Set.of(topic)).values().get(topic)));
+        });
     }
 
     String clusterId() {
@@ -49,22 +73,20 @@ final class WriterLogs implements AutoCloseable {
                 .toList();
     }
 
-    /** The high watermarks: the last stable offset may still lie below an earlier replay's records. */
+    /** The high watermarks of those that exist: the last stable offset may still lie below an earlier replay's records. */
     Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
-        Set<String> topics = await(admin.listTopics().names());
+        Set<String> present = await(admin.listTopics().names());
         var described = await(admin.describeTopics(partitions.stream()
                         .map(TopicPartition::topic)
-                        .filter(topics::contains)
+                        .filter(present::contains)
                         .collect(Collectors.toSet()))
                 .allTopicNames());
         Map<TopicPartition, OffsetSpec> latest = new HashMap<>();
         for (TopicPartition partition : partitions) {
             var topic = described.get(partition.topic());
-            if (topic == null || topic.partitions().size() <= partition.partition()) {
-                throw new Refusal(
-                        "The writer has no partition " + partition + "; create it, or use 'quarantine export'.");
+            if (topic != null && partition.partition() < topic.partitions().size()) {
+                latest.put(partition, OffsetSpec.latest());
             }
-            latest.put(partition, OffsetSpec.latest());
         }
         Map<TopicPartition, Long> ends = new HashMap<>();
         await(admin.listOffsets(latest).all()).forEach((partition, end) -> ends.put(partition, end.offset()));
@@ -76,6 +98,25 @@ final class WriterLogs implements AutoCloseable {
             Map<TopicPartition, Long> starts,
             Map<TopicPartition, Long> ends,
             BiPredicate<TopicPartition, ConsumerRecord<byte[], byte[]>> goOn) {
+        scan("read_committed", starts, ends, goOn);
+    }
+
+    void scanUncommitted(
+            Map<TopicPartition, Long> starts,
+            Map<TopicPartition, Long> ends,
+            BiPredicate<TopicPartition, ConsumerRecord<byte[], byte[]>> goOn) {
+        scan("read_uncommitted", starts, ends, goOn);
+    }
+
+    private void scan(
+            String isolation,
+            Map<TopicPartition, Long> starts,
+            Map<TopicPartition, Long> ends,
+            BiPredicate<TopicPartition, ConsumerRecord<byte[], byte[]>> goOn) {
+        KafkaConsumer<byte[], byte[]> consumer = consumers.computeIfAbsent(isolation, absent -> {
+            reading.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation);
+            return new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        });
         Map<TopicPartition, Long> open = new HashMap<>(starts);
         open.entrySet().removeIf(start -> start.getValue() >= ends.getOrDefault(start.getKey(), 0L));
         consumer.assign(Set.copyOf(open.keySet()));
@@ -110,6 +151,6 @@ final class WriterLogs implements AutoCloseable {
     @Override
     public void close() {
         admin.close();
-        consumer.close();
+        consumers.values().forEach(KafkaConsumer::close);
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.twinlog.core.call.Quarantined.Replay;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.report.Suffix;
@@ -72,8 +73,8 @@ class RangeReplayTest {
                         batch.length,
                         0,
                         List.of(0L),
-                        replay),
-                piece -> batch));
+replay, null),
+                piece -> batch, Map.of()), record -> true);
     }
 
     private static ConsumerRecord<byte[], byte[]> onWriter(String value, long timestamp) {
@@ -93,7 +94,12 @@ class RangeReplayTest {
 
     private static List<String> written(RangeReplay replay) {
         List<String> values = new ArrayList<>();
-        replay.write(record -> true, record -> values.add(new String(record.value(), UTF_8)));
+        replay.reader.forEach(record -> {
+            if (replay.fate(record) == RangeReplay.Fate.GONE) {
+                replay.noteReplayed(record.offset());
+                values.add(new String(record.value(), UTF_8));
+            }
+        });
         return values;
     }
 }

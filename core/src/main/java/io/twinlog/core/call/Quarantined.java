@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import java.util.Objects;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
@@ -16,6 +17,7 @@ public interface Quarantined {
      * @param generation the link's generation when it was saved
      * @param pieces where its batches lie in the quarantine topic, in order
      * @param replay what has been replayed; null if nothing was ever tried
+     * @param transactions null unless an old writer saved it at its rejoin, in release 0.3.0 or later
      */
     record Saved(
             String id,
@@ -28,7 +30,8 @@ public interface Quarantined {
             long bytes,
             int storePartition,
             List<Long> pieces,
-            @Nullable Replay replay) {
+            @Nullable Replay replay,
+            @Nullable Transactions transactions) {
         /** The same records may be dropped again later, from an old disk. */
         public Saved droppedIn(Link now) {
             return new Saved(
@@ -42,14 +45,33 @@ public interface Quarantined {
                     bytes,
                     storePartition,
                     pieces,
-                    replay);
+                    replay,
+                    transactions);
         }
 
         public Saved with(Replay progress) {
             return new Saved(
-                    id, link, generation, timeMs, topicId, range, records, bytes, storePartition, pieces, progress);
+                    id, link, generation, timeMs, topicId, range, records, bytes, storePartition, pieces, progress, transactions);
+        }
+
+        /** Whether a replay began that has not reported its end. */
+        public boolean replayUnfinished() {
+            return replay != null && replay.unfinishedFrom() != null;
         }
     }
+
+    /**
+     * What completes the transactions that a range had committed. The sets hold producer IDs.
+     *
+     * @param key what the keys of the pieces start with
+     * @param pieces where their batches from before the range lie in the quarantine topic, in order
+     * @param records how many records those batches hold
+     * @param committers those with a committed transaction in the range
+     * @param unmarked those whose last transaction had committed, but had no marker in this partition yet
+     * @param expired those of which retention had already removed records
+     */
+    record Transactions(
+            String key, List<Long> pieces, long records, Set<Long> committers, Set<Long> unmarked, Set<Long> expired) {}
 
     /**
      * @param done the offsets that were replayed: the start and end of each run, in turn
@@ -77,9 +99,28 @@ public interface Quarantined {
 
     record ListReads() implements Call<AllReads> {}
 
-    record AllReads(List<Reads> reads) {}
+    /** All that is noted beside the ranges. */
+    record AllReads(List<Reads> reads, List<Producers> producers, List<Purged> purged) {
+        public AllReads {
+            producers = Objects.requireNonNullElse(producers, List.of());
+            purged = Objects.requireNonNullElse(purged, List.of());
+        }
+    }
+
+    /** The transactional IDs of one coordinator, as an old writer noted them at its rejoin. */
+    record Producers(String link, int generation, int coordinator, List<Producer> producers) {}
+
+    /** @param committedEpoch the producer epoch of its last transaction's records if that committed, or else -1 */
+    record Producer(String transactionalId, long id, long previousId, int committedEpoch) {}
+
+    /** The producers whose lost transactions are no longer whole, since a range was purged. */
+    record Purged(String link, int generation, Set<Long> producers) {}
+
+    /** Puts a run of {@code quarantine replay} in the history, when it starts to write and again when it ends. */
+    record NoteReplayRun(UUID id, String link, int generation, long records, boolean finished) implements Call<Done> {}
 
     record NoteReplay(Saved range) implements Call<Done> {}
 
-    record PurgeQuarantine(Set<String> ids) implements Call<Listing> {}
+    /** @param evenUnfinished also ranges whose replay was interrupted */
+    record PurgeQuarantine(Set<String> ids, boolean evenUnfinished) implements Call<Listing> {}
 }

@@ -133,7 +133,10 @@ final class Operator {
                         entry.required("offset").asLong(),
                         -1,
                         value);
-                recorder.accept(read);
+                // The earlier records of a lost transaction are exported with it, but were never truncated.
+                if (!entry.path("before_cut").asBoolean()) {
+                    recorder.accept(read);
+                }
                 if (entry.path("transaction").asText().equalsIgnoreCase("committed")) {
                     recorder.accept(new ExportedAsCommitted(read.transaction()));
                 }

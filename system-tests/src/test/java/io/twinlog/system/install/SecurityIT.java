@@ -85,7 +85,8 @@ class SecurityIT {
             "ContinueAlone",
             "AcceptDeletion",
             "PurgeQuarantine",
-            "NoteReplay");
+            "NoteReplay",
+            "NoteReplayRun");
 
     private static Sandbox sandbox;
     private static Security security;

@@ -1,0 +1,138 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Quarantined.Producer;
+import io.twinlog.core.call.Quarantined.Producers;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
+import scala.Option;
+
+/**
+ * Notes what only an old writer's transaction coordinators know, before its rejoin replaces that: the name behind each
+ * producer ID, and which commits were acknowledged although their markers were never written.
+ */
+public final class ProducerNotes {
+    static final String KEY = "producers/";
+
+    private final Broker broker;
+    private final Journal journal;
+    private final JournalSection<Producers> notes;
+
+    /** To each broker of an old writer that rejoins. */
+    record NoteProducers(LinkVersion link) implements Call<Done> {}
+
+    ProducerNotes(Broker broker, Journal journal) {
+        this.broker = broker;
+        this.journal = journal;
+        notes = journal.section(KEY, Producers.class);
+        broker.calls().serve(NoteProducers.class, Access.NODE, (call, caller) -> {
+            note(broker.awaitLink(call.link()));
+            return Done.DONE;
+        });
+    }
+
+    /** Whether this cluster is dropping what a failover lost, and all of its brokers can account for that. */
+    boolean applies(Link link) {
+        Order order = link.state().order();
+        return link.phase() == Phase.REJOINING
+                && !link.state().releasing()
+                && order != null
+                && order.kind() == FlipReport.Kind.REJOIN
+                && broker.view().protocol() >= ProtocolVersion.THIRD;
+    }
+
+    /** Blocks until each coordinator that this broker leads has a note. The first note of a generation stands. */
+    public synchronized void note(Link link) {
+        if (!applies(link)) {
+            return;
+        }
+        Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());
+        coordinators().forEach((index, partition) -> {
+            if (partition.leader == broker.brokerId() && !noted.contains(index)) {
+                var note = new Producers(link.name(), link.generation(), index, producers(index, partition));
+                journal.put(key(note), note);
+            }
+        });
+    }
+
+    /** Blocks. By producer ID, the epoch of the records that its coordinator committed last. */
+    Map<Long, Integer> committedEpochs(Link link) {
+        if (of(link).size() < coordinators().size()) {
+            Futures.await(Futures.all(broker.liveBrokers().stream()
+                    .map(id -> broker.network()
+                            .call(new Address.Broker(id), new NoteProducers(link.at()), LogCalls.TIMEOUT))
+                    .toList()));
+        }
+        List<Producers> all = of(link);
+        if (all.size() < coordinators().size()) {
+            throw new NoAnswer("a partition of " + Topic.TRANSACTION_STATE_TOPIC_NAME + " has no leader");
+        }
+        Map<Long, Integer> epochs = new HashMap<>();
+        all.forEach(note -> note.producers().forEach(producer -> epochs.put(producer.id(), producer.committedEpoch())));
+        return epochs;
+    }
+
+    List<Producers> all() {
+        return notes.values();
+    }
+
+    static String key(Producers note) {
+        return KEY + note.link() + "/" + note.generation() + "/" + note.coordinator();
+    }
+
+    private List<Producers> of(Link link) {
+        return all().stream()
+                .filter(note -> note.link().equals(link.name()) && note.generation() == link.generation())
+                .toList();
+    }
+
+    private Map<Integer, PartitionRegistration> coordinators() {
+        TopicImage topic = broker.view().image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME);
+        return topic == null ? Map.of() : topic.partitions();
+    }
+
+    private List<Producer> producers(int index, PartitionRegistration partition) {
+        Option<TxnMetadataCacheEntry> cache = broker.requests()
+                .apis()
+                .txnCoordinator()
+                .transactionManager()
+                .transactionMetadataCache()
+                .get(index);
+        if (cache.isEmpty() || cache.get().coordinatorEpoch() != partition.leaderEpoch) {
+            throw new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId());
+        }
+        return cache.get().metadataPerTransactionalId().values().stream()
+                .map(entry -> entry.inLock(() -> producer(entry)))
+                .toList();
+    }
+
+    /** A deposed cluster completes a commit without writing its markers, so both states count. */
+    private static Producer producer(TransactionMetadata entry) {
+        boolean committed =
+                entry.state() == TransactionState.PREPARE_COMMIT || entry.state() == TransactionState.COMPLETE_COMMIT;
+        int recordsEpoch = entry.producerEpoch() - (entry.clientTransactionVersion().supportsEpochBump() ? 1 : 0);
+        return new Producer(
+                entry.transactionalId(), entry.producerId(), entry.prevProducerId(), committed ? recordsEpoch : -1);
+    }
+}

@@ -1,0 +1,129 @@
+package io.twinlog.cli.quarantine;
+
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
+import java.util.HashMap;
+import io.twinlog.core.link.Link;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.call.Operator;
+import java.util.Optional;
+import io.twinlog.core.link.Order;
+import io.twinlog.cli.Output;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.cli.Remote;
+import io.twinlog.core.call.Quarantined.Saved;
+
+/** One cluster's quarantine, with what is noted beside it. Each part is asked for once, when it is first needed. */
+final class Holdings {
+    final Remote cluster;
+    private final @Nullable String link;
+    private @Nullable List<Saved> ranges;
+    private Quarantined.@Nullable AllReads notes;
+    private @Nullable List<Event> events;
+    private @Nullable Map<Long, String> names;
+
+    /** @param link null for every link */
+    Holdings(Remote cluster, @Nullable String link) {
+        this.cluster = cluster;
+        this.link = link;
+    }
+
+    synchronized List<Saved> ranges() {
+        if (ranges == null) {
+            ranges = cluster.ask(new Quarantined.ListQuarantine(link)).ranges().stream()
+                    .sorted(Comparator.comparingInt(Saved::generation)
+                            .thenComparing(saved -> saved.range().topic())
+                            .thenComparingInt(saved -> saved.range().partition())
+                            .thenComparingLong(saved -> saved.range().suffixStart()))
+                    .toList();
+        }
+        return ranges;
+    }
+
+    synchronized Quarantined.AllReads notes() {
+        if (notes == null) {
+            notes = cluster.ask(new Quarantined.ListReads());
+        }
+        return notes;
+    }
+
+    synchronized List<Event> events() {
+        if (events == null) {
+            events = cluster.ask(new Operator.ReadHistory(link)).events();
+        }
+        return events;
+    }
+
+    Optional<Event> flip(String name, FlipReport.Kind kind, int generation) {
+        return events().stream()
+                .filter(event -> event.link().equals(name) && event.generation() == generation)
+                .filter(event -> event.report() != null && event.report().kind() == kind)
+                .findFirst();
+    }
+
+    /** A producer ID is issued once, so a name from any rejoin holds. */
+    synchronized Map<Long, String> names() {
+        if (names == null) {
+            Map<Long, String> found = new HashMap<>();
+            notes().producers().stream().flatMap(note -> note.producers().stream()).forEach(producer -> {
+                found.put(producer.id(), producer.transactionalId());
+                found.put(producer.previousId(), producer.transactionalId());
+            });
+            names = found;
+        }
+        return names;
+    }
+
+    RangeReader reader(Saved saved) {
+        return RangeReader.of(cluster, saved, names());
+    }
+
+    void each(List<Saved> some, Output output, Consumer<RangeReader> action) {
+        Progress progress = new Progress(output, some.size());
+        Ahead.each(some, this::reader, action.andThen(done -> progress.add(1)));
+    }
+
+    /** Refuses a link that this cluster neither has nor remembers. */
+    List<Link> links() {
+        List<Link> links = cluster.ask(new Operator.ListLinks()).links();
+        List<Link> chosen = links.stream().filter(one -> link == null || one.name().equals(link)).toList();
+        if (link != null && chosen.isEmpty() && ranges().isEmpty() && events().isEmpty()) {
+            return List.of(cluster.ask(new Operator.DescribeLink(link)).link());
+        }
+        return chosen;
+    }
+
+    /** Why this cluster has yet to save what it lost, if so. */
+    Optional<String> unsaved(Link one) {
+        Order order = one.state().order();
+        if (one.phase() == Phase.DEPOSED) {
+            return Optional.of(
+                    "the old writer of link '%s' saves what it lost when it rejoins; run 'twinlog rejoin' against it"
+                            .formatted(one.name()));
+        }
+        return order != null && order.kind() != FlipReport.Kind.SWITCHOVER
+                ? Optional.of("a %s of link '%s' is under way; wait for its end"
+                        .formatted(order.kind().name().toLowerCase(Locale.ROOT), one.name()))
+                : Optional.empty();
+    }
+
+    /** Whether this cluster took a link by a failover, and the old writer has not followed it since. */
+    boolean awaitsOldWriter(Link one) {
+        return one.state().inOffice()
+                && one.state().arming().grantsItself()
+                && flip(one.name(), FlipReport.Kind.FAILOVER, one.generation()).isPresent();
+    }
+
+    /** A writer without a lease may have been replaced without hearing of it. */
+    boolean mayBeDeposed(Link one) {
+        return one.state().inOffice()
+                && cluster.ask(new Operator.Status(one.name())).problems().stream()
+                        .anyMatch(problem -> problem.code().equals("no-lease"));
+    }
+}

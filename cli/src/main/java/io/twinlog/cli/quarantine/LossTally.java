@@ -1,0 +1,112 @@
+package io.twinlog.cli.quarantine;
+
+import java.util.EnumMap;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import io.twinlog.core.call.Quarantined;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import io.twinlog.cli.quarantine.RangeReplay.Fate;
+
+/** Counts the records of one failover. */
+final class LossTally {
+    private final Failover failover;
+    private final Map<TopicPartition, Map<String, Long>> committed = new HashMap<>();
+    private final Map<String, Long> byTopic = new TreeMap<>();
+    private final Map<String, Long> byGroup = new TreeMap<>();
+    private final Map<String, Sender> senders = new TreeMap<>();
+    private final Map<Fate, Long> fates = new EnumMap<>(Fate.class);
+    private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
+    private long uncommitted;
+
+    private static final class Sender {
+        long records;
+        final Set<String> topics = new TreeSet<>();
+
+        /** By producer ID and epoch, the markers that ended its transactions in each partition. */
+        final Map<List<Object>, Map<TopicPartition, Set<Long>>> ends = new HashMap<>();
+
+        /** Exact where each transaction has its own epoch. Otherwise there were at least as many. */
+        int transactions() {
+            return ends.values().stream()
+                    .mapToInt(epoch -> epoch.values().stream().mapToInt(Set::size).max().orElse(0))
+                    .sum();
+        }
+    }
+
+    LossTally(Failover failover) {
+        this.failover = failover;
+        for (Quarantined.Reads reads : Objects.requireNonNullElse(failover.reads(), List.<Quarantined.Reads>of())) {
+            reads.byGroup().forEach((group, ranges) -> ranges.forEach(read -> committed
+                    .computeIfAbsent(new TopicPartition(read.topic(), read.partition()), same -> new HashMap<>())
+                    .put(group, read.suffixEnd())));
+        }
+    }
+
+    /** Says whether the record is gone. */
+    boolean add(LostRecord record, Fate fate) {
+        if (!record.tookEffect()) {
+            uncommitted++;
+            return false;
+        }
+        fates.merge(fate, 1L, Long::sum);
+        if (fate != Fate.GONE) {
+            return false;
+        }
+        TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+        byTopic.merge(record.topic(), 1L, Long::sum);
+        if (record.timestamp() >= 0) {
+            timestamps.accept(record.timestamp());
+        }
+        committed.getOrDefault(partition, Map.of()).forEach((group, offset) -> {
+            if (record.offset() < offset) {
+                byGroup.merge(group, 1L, Long::sum);
+            }
+        });
+        if (record.transaction() != null) {
+            Sender sender = senders.computeIfAbsent(record.sender(), name -> new Sender());
+            sender.records++;
+            sender.topics.add(record.topic());
+            sender.ends
+                    .computeIfAbsent(List.of(Objects.requireNonNull(record.producerId()), record.producerEpoch()), same -> new HashMap<>())
+                    .computeIfAbsent(partition, same -> new HashSet<>())
+                    .add(record.transactionEnd());
+        }
+        return true;
+    }
+
+    LossReport report() {
+        Event event = failover.event();
+        FlipReport flip = event == null ? null : event.report();
+        boolean timed = timestamps.getCount() > 0;
+        return new LossReport(
+                failover.link(),
+                failover.generation(),
+                failover.unknown().isEmpty(),
+                failover.unknown(),
+                new LossReport.Window(
+                        null,
+                        event == null ? null : event.timeMs(),
+                        timed ? timestamps.getMin() : null,
+                        timed ? timestamps.getMax() : null),
+                fates.getOrDefault(Fate.GONE, 0L),
+                fates.getOrDefault(Fate.RESENT, 0L),
+                fates.getOrDefault(Fate.REPLAYED, 0L),
+                uncommitted,
+                byTopic,
+                senders.entrySet().stream()
+                        .map(one -> new LossReport.Producer(
+                                one.getKey(), one.getValue().transactions(), one.getValue().records, one.getValue().topics))
+                        .toList(),
+                failover.reads() == null ? null : byGroup,
+                flip == null ? null : flip.gaps());
+    }
+}

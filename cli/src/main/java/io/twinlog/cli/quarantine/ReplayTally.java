@@ -1,0 +1,55 @@
+package io.twinlog.cli.quarantine;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.Set;
+import io.twinlog.core.call.Quarantined.Saved;
+
+/** What a replay did with each record. */
+final class ReplayTally {
+    private final Map<String, long[]> counts = new HashMap<>();
+    private final Set<LeftOut> leftOut = new LinkedHashSet<>();
+
+    enum Count {
+        REPLAYED,
+        REPLAYED_BEFORE,
+        RESENT,
+        SUPERSEDED,
+        NOT_WHOLE
+    }
+
+    /**
+     * @param resent records that their producer sent again by itself, which the writer has
+     * @param superseded records of compacted topics whose key has a newer value, and the rest of their transactions
+     * @param notWhole records of transactions that cannot be written whole
+     */
+    record Outcome(String id, long replayed, long replayedBefore, long resent, long superseded, long notWhole, long notChosen) {}
+
+    /** A producer with a transaction that was not written. */
+    record LeftOut(String producer, String reason) {}
+
+    void add(String id, Count count, long records) {
+        counts.computeIfAbsent(id, absent -> new long[Count.values().length])[count.ordinal()] += records;
+    }
+
+    void leftOut(String producer, String reason) {
+        leftOut.add(new LeftOut(producer, reason));
+    }
+
+    void superseded(String producer) {
+        leftOut(producer, "one of its keys may have a newer value");
+    }
+
+    List<LeftOut> leftOut() {
+        return List.copyOf(leftOut);
+    }
+
+    Outcome of(Saved saved) {
+        long[] own = counts.getOrDefault(saved.id(), new long[Count.values().length]);
+        long rest = RangeReader.records(saved) - LongStream.of(own).sum();
+        return new Outcome(saved.id(), own[0], own[1], own[2], own[3], own[4], Math.max(0, rest));
+    }
+}
