@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.function.LongFunction;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Collections;
