@@ -1,10 +1,10 @@
 package io.twinlog.cli;
 
-import java.io.ByteArrayOutputStream;
 import io.twinlog.core.Refusal;
-import java.nio.charset.StandardCharsets;
 import io.twinlog.core.store.Json;
+import java.io.ByteArrayOutputStream;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

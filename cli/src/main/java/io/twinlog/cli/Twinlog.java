@@ -67,7 +67,9 @@ public final class Twinlog {
         if (named.stream().anyMatch(ClusterCommand.class::isAssignableFrom)) {
             Warmup.start();
         }
-        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).setOut(new StandardOutput()).execute(arguments));
+        System.exit(commandLine(named.isEmpty() ? COMMANDS : named)
+                .setOut(new StandardOutput())
+                .execute(arguments));
     }
 
     public static CommandLine commandLine() {

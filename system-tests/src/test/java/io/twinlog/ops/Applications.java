@@ -1,25 +1,25 @@
 package io.twinlog.ops;
 
-import org.apache.kafka.clients.admin.Admin;
-import java.util.ArrayList;
+import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import io.twinlog.lab.sandbox.Sandbox;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 
 /** Stock clients at some addresses of a sandbox, for topics of one partition. */
 record Applications(Sandbox sandbox, String addresses) {
@@ -66,7 +66,8 @@ record Applications(Sandbox sandbox, String addresses) {
 
     private long end(String topic, IsolationLevel isolation) {
         TopicPartition partition = new TopicPartition(topic, 0);
-        return admin(admin -> admin.listOffsets(Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(isolation))
+        return admin(admin -> admin.listOffsets(
+                                Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(isolation))
                         .partitionResult(partition))
                 .offset();
     }
@@ -83,7 +84,8 @@ record Applications(Sandbox sandbox, String addresses) {
             consumer.assign(List.of(partition));
             consumer.seekToBeginning(List.of(partition));
             while (consumer.position(partition) < end) {
-                consumer.poll(Duration.ofMillis(100)).forEach(record -> records.add(record.key() + "=" + record.value()));
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(record -> records.add(record.key() + "=" + record.value()));
             }
         }
         return records;

@@ -6,29 +6,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.Base64;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.CleanupMode;
-import io.twinlog.lab.sandbox.CommandRun;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import io.twinlog.core.store.Json;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.MethodOrderer;
-import java.nio.file.Path;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import io.twinlog.core.store.Json;
+import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** One failover that loses something of every kind, and all that an operator then does about it. */
 @Timeout(240)
@@ -118,7 +118,8 @@ class ReconciliationIT {
         sandbox.start(EAST);
         await().atMost(LIMIT).untilAsserted(() -> {
             assertRefused(sandbox.run(EAST, "quarantine", "export"), "twinlog rejoin");
-            assertThat(sandbox.run(WEST, "lost").json().path("unknown").toString()).contains("twinlog rejoin");
+            assertThat(sandbox.run(WEST, "lost").json().path("unknown").toString())
+                    .contains("twinlog rejoin");
         });
         sandbox.twinlog(EAST, "rejoin");
         assertRefused(sandbox.run(EAST, "quarantine", "export", "--topic", "debts"), "did you mean 'debits'");
@@ -130,8 +131,13 @@ class ReconciliationIT {
     void anExportHasEveryPartOfALostTransaction() {
         List<JsonNode> records = lines(sandbox.run(EAST, "quarantine", "export", "--topic", "debits,credits,fees"));
         assertThat(records)
-                .map(one -> String.join(" ", one.path("topic").asText(), value(one), one.path("transactional_id").asText(),
-                        one.path("transaction").asText(), one.path("before_cut").asText()))
+                .map(one -> String.join(
+                        " ",
+                        one.path("topic").asText(),
+                        value(one),
+                        one.path("transactional_id").asText(),
+                        one.path("transaction").asText(),
+                        one.path("before_cut").asText()))
                 .containsExactly(
                         "credits crossed crossed committed true",
                         "credits torn torn committed false",
@@ -149,9 +155,11 @@ class ReconciliationIT {
         JsonNode lost = sandbox.twinlog(WEST, "lost");
         assertThat(sandbox.twinlog(EAST, "lost")).isEqualTo(lost);
         assertThat(lost.path("topics"))
-                .hasToString("{\"balances\":4,\"bulk\":300000,\"credits\":4,\"debits\":2,\"fees\":1,\"large\":1,\"tight\":1}");
+                .hasToString(
+                        "{\"balances\":4,\"bulk\":300000,\"credits\":4,\"debits\":2,\"fees\":1,\"large\":1,\"tight\":1}");
         assertThat(lost.path("transactions"))
-                .map(one -> one.path("transactional_id").asText() + " " + one.path("transactions") + " " + one.path("records"))
+                .map(one -> one.path("transactional_id").asText() + " " + one.path("transactions") + " "
+                        + one.path("records"))
                 .containsExactly("crossed 1 2", "stale 1 2", "torn 1 2", "unmarked 1 2");
         assertThat(lost.path("groups")).hasToString("{\"auditor\":2}");
         assertThat(lost.path("window").path("failover_ms").asLong()).isGreaterThan(cutAtMs);
@@ -166,7 +174,9 @@ class ReconciliationIT {
         assertThat(west.read("credits")).isEmpty();
 
         for (int run = 0; run < 2; run++) {
-            JsonNode whole = replay("--topic", "credits,debits,fees,balances", "--transactions", "committed").orThrow().json();
+            JsonNode whole = replay("--topic", "credits,debits,fees,balances", "--transactions", "committed")
+                    .orThrow()
+                    .json();
             assertThat(whole.path("left_out").findValuesAsText("producer")).containsExactly("stale");
             assertThat(west.read("debits")).containsExactlyInAnyOrder("k=torn", "k=crossed");
             assertThat(west.read("credits")).containsExactlyInAnyOrder("k=torn", "k=crossed", "k=unmarked");
@@ -205,13 +215,16 @@ class ReconciliationIT {
         assertRefused(sandbox.run(EAST, "quarantine", "purge", "--all"), "has not ended");
 
         replay("--topic", "bulk").orThrow();
-        assertThat(west.read("bulk")).isEqualTo(IntStream.range(0, BULK).mapToObj(i -> "null=" + i).toList());
+        assertThat(west.read("bulk"))
+                .isEqualTo(IntStream.range(0, BULK).mapToObj(i -> "null=" + i).toList());
     }
 
     @Test
     @Order(8)
     void whatIsStillGoneIsListedAndAPurgeLeavesNoHalfToReplay() {
-        assertThat(lines(sandbox.run(WEST, "lost", "--records"))).map(ReconciliationIT::value).containsExactly("70", "stale");
+        assertThat(lines(sandbox.run(WEST, "lost", "--records")))
+                .map(ReconciliationIT::value)
+                .containsExactly("70", "stale");
 
         sandbox.twinlog(EAST, "quarantine", "purge", "--topic", "balances");
         CommandRun half = replay("--transactional-id", "stale");
@@ -229,7 +242,9 @@ class ReconciliationIT {
         long before = west.logEnd("bulk");
         Process replay = new ProcessBuilder(
                         System.getProperty("twinlog.root") + "/dist/target/twinlog/bin/twinlog",
-                        "quarantine", "replay", "--topic=bulk",
+                        "quarantine",
+                        "replay",
+                        "--topic=bulk",
                         "--bootstrap-server=" + sandbox.east().direct(),
                         "--writer=" + sandbox.west().direct())
                 .redirectErrorStream(true)
@@ -241,9 +256,16 @@ class ReconciliationIT {
     }
 
     private static CommandRun replay(String... choice) {
-        return sandbox.run(EAST, Stream.concat(
-                        Stream.of("quarantine", "replay", "--writer", sandbox.west().direct()), Stream.of(choice))
-                .toArray(String[]::new));
+        return sandbox.run(
+                EAST,
+                Stream.concat(
+                                Stream.of(
+                                        "quarantine",
+                                        "replay",
+                                        "--writer",
+                                        sandbox.west().direct()),
+                                Stream.of(choice))
+                        .toArray(String[]::new));
     }
 
     private static void assertRefused(CommandRun run, String words) {
@@ -252,7 +274,11 @@ class ReconciliationIT {
     }
 
     private static List<JsonNode> lines(CommandRun run) {
-        return run.orThrow().stdout().lines().map(line -> Json.read(line, JsonNode.class)).toList();
+        return run.orThrow()
+                .stdout()
+                .lines()
+                .map(line -> Json.read(line, JsonNode.class))
+                .toList();
     }
 
     private static String value(JsonNode record) {

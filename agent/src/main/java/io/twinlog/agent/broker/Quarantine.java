@@ -1,8 +1,8 @@
 package io.twinlog.agent.broker;
 
-import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
 import org.apache.kafka.storage.internals.log.UnifiedLog;

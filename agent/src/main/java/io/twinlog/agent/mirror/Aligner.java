@@ -255,7 +255,8 @@ final class Aligner {
             return List.of();
         }
         Leader leader = plan.copy().leader;
-        List<AbortedTransaction> undone = UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
+        List<AbortedTransaction> undone =
+                UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
         try {
             broker.service(Quarantine.class)
                     .save(
@@ -274,13 +275,18 @@ final class Aligner {
     private List<Plan> withLostCommitsSaved(Link link, List<Plan> plans) {
         Quarantine quarantine = broker.service(Quarantine.class);
         Map<Boolean, List<Plan>> holds = plans.stream()
-                .collect(Collectors.partitioningBy(plan ->
-                        plan.copy().shadow == null && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
+                .collect(Collectors.partitioningBy(plan -> plan.copy().shadow == null
+                        && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
         List<Plan> saved = inParallel(
                 holds.getOrDefault(true, List.of()),
                 broker.service(Mirror.class).saves,
-                plan -> quarantine.save(link, plan.copy().leader.log(), plan.own().end(), plan.own().end()));
-        return Stream.concat(holds.getOrDefault(false, List.of()).stream(), saved.stream()).toList();
+                plan -> quarantine.save(
+                        link,
+                        plan.copy().leader.log(),
+                        plan.own().end(),
+                        plan.own().end()));
+        return Stream.concat(holds.getOrDefault(false, List.of()).stream(), saved.stream())
+                .toList();
     }
 
     private void record(Link link, List<Plan> plans, List<AbortedTransaction> undone) {

@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
@@ -8,6 +7,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;

@@ -20,10 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
 import scala.Option;
@@ -131,7 +131,8 @@ public final class ProducerNotes {
     private static Producer producer(TransactionMetadata entry) {
         boolean committed =
                 entry.state() == TransactionState.PREPARE_COMMIT || entry.state() == TransactionState.COMPLETE_COMMIT;
-        int recordsEpoch = entry.producerEpoch() - (entry.clientTransactionVersion().supportsEpochBump() ? 1 : 0);
+        int recordsEpoch =
+                entry.producerEpoch() - (entry.clientTransactionVersion().supportsEpochBump() ? 1 : 0);
         return new Producer(
                 entry.transactionalId(), entry.producerId(), entry.prevProducerId(), committed ? recordsEpoch : -1);
     }

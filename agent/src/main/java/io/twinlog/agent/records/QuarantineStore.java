@@ -1,8 +1,5 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.report.AbortedTransaction;
-import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -15,7 +12,9 @@ import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Listing;
 import io.twinlog.core.call.Quarantined.Piece;
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Packet;
 import java.nio.ByteBuffer;
@@ -23,8 +22,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -79,11 +78,15 @@ final class QuarantineStore implements Quarantine {
         calls.serve(
                 Quarantined.ListReads.class,
                 Access.READ,
-                (call, caller) -> new Quarantined.AllReads(index.values(READS, Quarantined.Reads.class), producers.all(), index.values(PURGED, Quarantined.Purged.class)));
+                (call, caller) -> new Quarantined.AllReads(
+                        index.values(READS, Quarantined.Reads.class),
+                        producers.all(),
+                        index.values(PURGED, Quarantined.Purged.class)));
         calls.serve(Quarantined.PurgeQuarantine.class, Access.OPERATE, this::purge);
         calls.serve(Quarantined.NoteReplay.class, Access.OPERATE, (call, caller) -> {
             String id = call.range().id();
-            Saved saved = ranges.get(id).orElseThrow(() -> new Refusal(id + " has been purged; list the quarantine again."));
+            Saved saved =
+                    ranges.get(id).orElseThrow(() -> new Refusal(id + " has been purged; list the quarantine again."));
             index.put(INDEX + id, saved.with(Objects.requireNonNull(call.range().replay())));
             return Done.DONE;
         });
@@ -95,7 +98,10 @@ final class QuarantineStore implements Quarantine {
         Suffix range = new Suffix(source.topic(), source.partition(), start, end);
         TransactionParts parts = isOldWriters(link, log)
                 ? new TransactionParts(
-                        log, start, undone, TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of())
+                        log,
+                        start,
+                        undone,
+                        TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of())
                 : null;
         // A log that a save has left shorter ends in transactions whose outcome was in that range.
         if (start >= end && (parts == null || parts.isEmpty() || hasSaved(link, source))) {
@@ -139,12 +145,16 @@ final class QuarantineStore implements Quarantine {
 
     private boolean isOldWriters(Link link, UnifiedLog log) {
         return producers.applies(link)
-                && EpochBands.bandOf(log.leaderEpochCache().epochForOffset(log.logEndOffset() - 1).orElse(0)) < link.generation();
+                && EpochBands.bandOf(log.leaderEpochCache()
+                                .epochForOffset(log.logEndOffset() - 1)
+                                .orElse(0))
+                        < link.generation();
     }
 
     private boolean hasSaved(Link link, TopicPartition partition) {
         return saved(link.name(), link.generation()).stream()
-                .anyMatch(range -> range.topic().equals(partition.topic()) && range.partition() == partition.partition());
+                .anyMatch(
+                        range -> range.topic().equals(partition.topic()) && range.partition() == partition.partition());
     }
 
     /** The same for the same records, whichever replica saves them: offsets and an epoch name records for good. */
@@ -217,7 +227,9 @@ final class QuarantineStore implements Quarantine {
                     .map(record -> Utils.utf8(record.key()).split("/", 2)[0]);
             Quarantined.Transactions parts = saved.transactions();
             if (parts != null && !parts.committers().isEmpty()) {
-                index.put(PURGED + saved.id(), new Quarantined.Purged(saved.link(), saved.generation(), parts.committers()));
+                index.put(
+                        PURGED + saved.id(),
+                        new Quarantined.Purged(saved.link(), saved.generation(), parts.committers()));
             }
             index.remove(INDEX + saved.id());
             leftovers.purged(saved);

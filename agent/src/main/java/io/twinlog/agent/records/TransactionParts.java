@@ -110,7 +110,9 @@ final class TransactionParts {
         try {
             for (long before = -1; before < next && next < to; ) {
                 before = next;
-                for (RecordBatch batch : log.read(next, PIECE_BYTES, FetchIsolation.LOG_END, true).records.batches()) {
+                for (RecordBatch batch : log.read(next, PIECE_BYTES, FetchIsolation.LOG_END, true)
+                        .records
+                        .batches()) {
                     if (batch.baseOffset() < to) {
                         visitor.accept(batch);
                     }

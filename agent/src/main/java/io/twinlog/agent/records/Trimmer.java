@@ -31,8 +31,8 @@ final class Trimmer {
         Set<List<Object>> held = new HashSet<>();
         journal.values(QuarantineStore.INDEX, Quarantined.Saved.class)
                 .forEach(saved -> held.add(List.of(saved.link(), saved.generation())));
-        BiPredicate<String, Integer> explainsLoss = (link, generation) ->
-                held.contains(List.<Object>of(link, generation)) || isUnsettled(link, generation);
+        BiPredicate<String, Integer> explainsLoss =
+                (link, generation) -> held.contains(List.<Object>of(link, generation)) || isUnsettled(link, generation);
         HistoryLimits.excess(
                         journal.values(RecordKeeper.EVENTS, Event.class),
                         event -> isUnsettled(event.link(), event.generation())

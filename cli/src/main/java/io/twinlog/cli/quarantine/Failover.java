@@ -1,29 +1,29 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.Remote;
+import io.twinlog.cli.Text;
+import io.twinlog.cli.quarantine.Fates.Held;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.twinlog.core.report.Event;
 import java.util.HashSet;
-import io.twinlog.core.link.Link;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.twinlog.core.call.NoAnswer;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.twinlog.core.call.Operator;
-import io.twinlog.core.link.Phase;
-import java.util.function.Predicate;
-import io.twinlog.core.call.Quarantined;
-import io.twinlog.core.Refusal;
-import io.twinlog.cli.Remote;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import io.twinlog.core.report.Suffix;
-import io.twinlog.cli.Text;
-import io.twinlog.cli.quarantine.Fates.Held;
-import io.twinlog.core.call.Quarantined.Saved;
-import io.twinlog.core.report.FlipReport.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the two clusters hold of one failover.
@@ -54,7 +54,8 @@ record Failover(
         try {
             sides.put(new Holdings(peer, link.name()), peerSide(link, peer));
         } catch (NoAnswer e) {
-            unknown.add("the other cluster does not answer at " + peer.address() + "; start it, or give --peer-bootstrap-server");
+            unknown.add("the other cluster does not answer at " + peer.address()
+                    + "; start it, or give --peer-bootstrap-server");
         }
         sides.forEach((holder, side) -> {
             if (wanted == null || wanted >= side.generation()) {
@@ -73,11 +74,14 @@ record Failover(
             return null;
         }
         if (unknown.isEmpty() && (deposed == null || successor == null)) {
-            unknown.add(deposed == null
-                    ? "the old writer has no report of a rejoin; run 'twinlog rejoin' against it"
-                    : "the new writer's history has no report of the failover");
+            unknown.add(
+                    deposed == null
+                            ? "the old writer has no report of a rejoin; run 'twinlog rejoin' against it"
+                            : "the new writer's history has no report of the failover");
         }
-        Event event = successor == null ? null : successor.flip(link.name(), Kind.FAILOVER, generation).orElseThrow();
+        Event event = successor == null
+                ? null
+                : successor.flip(link.name(), Kind.FAILOVER, generation).orElseThrow();
         Remote writer = sides.entrySet().stream()
                 .filter(side -> side.getValue().state().inOffice())
                 .max(Comparator.comparingInt(side -> side.getValue().generation()))
@@ -97,8 +101,10 @@ record Failover(
 
     private static Link peerSide(Link link, Remote peer) {
         Link theirs = peer.ask(new Operator.DescribeLink(link.name())).link();
-        if (!theirs.spec().id().equals(link.spec().id()) || theirs.spec().peerClusterId().equals(link.spec().peerClusterId())) {
-            throw new Refusal(peer.address() + " is not the other cluster of link '" + link.name() + "'; give that as --peer-bootstrap-server.");
+        if (!theirs.spec().id().equals(link.spec().id())
+                || theirs.spec().peerClusterId().equals(link.spec().peerClusterId())) {
+            throw new Refusal(peer.address() + " is not the other cluster of link '" + link.name()
+                    + "'; give that as --peer-bootstrap-server.");
         }
         return theirs;
     }
@@ -107,23 +113,31 @@ record Failover(
     private static int last(Map<Holdings, Link> sides) {
         return sides.entrySet().stream()
                 .flatMap(side -> Stream.concat(
-                        Stream.of(side.getValue()).filter(link -> link.phase() == Phase.DEPOSED).map(link -> link.generation() + 1),
+                        Stream.of(side.getValue())
+                                .filter(link -> link.phase() == Phase.DEPOSED)
+                                .map(link -> link.generation() + 1),
                         side.getKey().events().stream()
-                                .filter(event -> event.report() != null && event.report().kind() != Kind.SWITCHOVER)
+                                .filter(event ->
+                                        event.report() != null && event.report().kind() != Kind.SWITCHOVER)
                                 .map(Event::generation)))
                 .max(Comparator.naturalOrder())
                 .orElse(-1);
     }
 
     private static @Nullable Holdings with(Set<Holdings> holders, Link link, Kind kind, int generation) {
-        return holders.stream().filter(holder -> holder.flip(link.name(), kind, generation).isPresent()).findFirst().orElse(null);
+        return holders.stream()
+                .filter(holder -> holder.flip(link.name(), kind, generation).isPresent())
+                .findFirst()
+                .orElse(null);
     }
 
     private static List<Held> suffixes(Holdings deposed, Link link, int generation, List<String> unknown) {
-        Set<Suffix> reported = Set.copyOf(deposed.flip(link.name(), Kind.REJOIN, generation).orElseThrow().ranges());
+        Set<Suffix> reported = Set.copyOf(
+                deposed.flip(link.name(), Kind.REJOIN, generation).orElseThrow().ranges());
         List<Held> held = held(
                 deposed,
-                saved -> saved.generation() == generation && (saved.transactions() != null || reported.contains(saved.range())));
+                saved -> saved.generation() == generation
+                        && (saved.transactions() != null || reported.contains(saved.range())));
         if (held.stream().anyMatch(range -> range.saved().transactions() == null)) {
             unknown.add("release 0.2 saved these records, without what their transactions wrote before the cut");
         }
@@ -139,20 +153,25 @@ record Failover(
                 .forEach(event -> reported.addAll(event.ranges()));
         List<Held> held = held(
                 successor,
-                saved -> (saved.generation() == generation || saved.generation() == generation - 1) && reported.contains(saved.range()));
+                saved -> (saved.generation() == generation || saved.generation() == generation - 1)
+                        && reported.contains(saved.range()));
         checkKept(reported, held, unknown);
         return held;
     }
 
     private static List<Held> held(Holdings holder, Predicate<Saved> wanted) {
-        return holder.ranges().stream().filter(wanted).map(saved -> new Held(holder, saved)).toList();
+        return holder.ranges().stream()
+                .filter(wanted)
+                .map(saved -> new Held(holder, saved))
+                .toList();
     }
 
     private static void checkKept(Set<Suffix> reported, List<Held> held, List<String> unknown) {
         Set<Suffix> purged = new HashSet<>(reported);
         held.forEach(range -> purged.remove(range.saved().range()));
         if (!purged.isEmpty()) {
-            unknown.add("it leaves out " + Text.count(purged.size(), "purged range") + ", which 'twinlog history' lists");
+            unknown.add(
+                    "it leaves out " + Text.count(purged.size(), "purged range") + ", which 'twinlog history' lists");
         }
     }
 

@@ -1,18 +1,18 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.twinlog.core.report.Suffix;
 import org.apache.kafka.common.TopicPartition;
-import io.twinlog.core.call.Quarantined.Saved;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out from both quarantines and the writer's logs what has become of quarantined records. */
 final class Fates {
@@ -83,7 +83,8 @@ final class Fates {
 
     /** @return the ranges in the order given */
     Judged judge(List<Held> ranges, Predicate<LostRecord> wanted) {
-        Map<TopicPartition, Long> ends = logs.ends(ranges.stream().map(Held::target).collect(Collectors.toSet()));
+        Map<TopicPartition, Long> ends =
+                logs.ends(ranges.stream().map(Held::target).collect(Collectors.toSet()));
         List<RangeReplay> own = open(ranges.stream().map(this::latest), wanted);
         List<RangeReplay> twins = open(ranges.stream().flatMap(this::twinsOf), record -> true);
         var all = byPartition(Stream.concat(own.stream(), twins.stream()));
@@ -92,8 +93,8 @@ final class Fates {
             return true;
         });
         var judged = byPartition(own.stream().filter(range -> !range.isEmpty()));
-        twins.forEach(twin -> judged.getOrDefault(RangeReplay.target(twin.saved), List.of())
-                .forEach(range -> range.adopt(twin)));
+        twins.forEach(twin ->
+                judged.getOrDefault(RangeReplay.target(twin.saved), List.of()).forEach(range -> range.adopt(twin)));
         logs.scan(starts(judged, range -> range.saved.range().suffixStart()), ends, (partition, record) -> {
             boolean goOn = false;
             for (RangeReplay range : judged.getOrDefault(partition, List.of())) {
@@ -105,7 +106,10 @@ final class Fates {
     }
 
     private Held latest(Held range) {
-        return replayed.getOrDefault(range.target(), List.of()).stream().filter(range::isSame).findFirst().orElse(range);
+        return replayed.getOrDefault(range.target(), List.of()).stream()
+                .filter(range::isSame)
+                .findFirst()
+                .orElse(range);
     }
 
     private Stream<Held> twinsOf(Held range) {

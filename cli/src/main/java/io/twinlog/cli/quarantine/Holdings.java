@@ -1,23 +1,23 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.Comparator;
-import java.util.function.Consumer;
+import io.twinlog.cli.Output;
+import io.twinlog.cli.Remote;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
+import java.util.Comparator;
 import java.util.HashMap;
-import io.twinlog.core.link.Link;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.call.Operator;
 import java.util.Optional;
-import io.twinlog.core.link.Order;
-import io.twinlog.cli.Output;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.call.Quarantined;
-import io.twinlog.cli.Remote;
-import io.twinlog.core.call.Quarantined.Saved;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One cluster's quarantine, with what is noted beside it. Each part is asked for once, when it is first needed. */
 final class Holdings {
@@ -71,10 +71,12 @@ final class Holdings {
     synchronized Map<Long, String> names() {
         if (names == null) {
             Map<Long, String> found = new HashMap<>();
-            notes().producers().stream().flatMap(note -> note.producers().stream()).forEach(producer -> {
-                found.put(producer.id(), producer.transactionalId());
-                found.put(producer.previousId(), producer.transactionalId());
-            });
+            notes().producers().stream()
+                    .flatMap(note -> note.producers().stream())
+                    .forEach(producer -> {
+                        found.put(producer.id(), producer.transactionalId());
+                        found.put(producer.previousId(), producer.transactionalId());
+                    });
             names = found;
         }
         return names;
@@ -92,7 +94,9 @@ final class Holdings {
     /** Refuses a link that this cluster neither has nor remembers. */
     List<Link> links() {
         List<Link> links = cluster.ask(new Operator.ListLinks()).links();
-        List<Link> chosen = links.stream().filter(one -> link == null || one.name().equals(link)).toList();
+        List<Link> chosen = links.stream()
+                .filter(one -> link == null || one.name().equals(link))
+                .toList();
         if (link != null && chosen.isEmpty() && ranges().isEmpty() && events().isEmpty()) {
             return List.of(cluster.ask(new Operator.DescribeLink(link)).link());
         }

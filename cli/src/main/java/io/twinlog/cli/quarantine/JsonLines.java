@@ -1,22 +1,22 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.twinlog.core.Futures;
-import java.io.IOException;
-import io.twinlog.core.store.Json;
-import java.util.List;
-import io.twinlog.cli.Output;
-import java.io.UncheckedIOException;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.ObjectWriter;
+import io.twinlog.cli.Output;
+import io.twinlog.core.Futures;
+import io.twinlog.core.store.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /** Prints records as JSON Lines. Several threads decode and encode them, and the lines keep their order. */
 final class JsonLines implements AutoCloseable {

@@ -1,6 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.stream.IntStream;
 import io.twinlog.cli.ClusterCommand;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.Text;
@@ -8,9 +7,9 @@ import io.twinlog.core.call.Quarantined.Listing;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,9 +53,7 @@ final class ListCommand extends ClusterCommand {
             Function<LostRecord, String> name =
                     grouping == Grouping.PRODUCER ? LostRecord::sender : ListCommand::transaction;
             holdings.each(
-                    ranges,
-                    output,
-                    range -> range.forEach(record -> counts.merge(name.apply(record), 1L, Long::sum)));
+                    ranges, output, range -> range.forEach(record -> counts.merge(name.apply(record), 1L, Long::sum)));
         }
         output.result(
                 Map.of("records", counts),
@@ -90,22 +87,22 @@ final class ListCommand extends ClusterCommand {
 
     private static String table(List<Saved> ranges) {
         return Text.table(
-                        ranges,
-                        Integer.MAX_VALUE,
-                        saved -> List.of(
-                                saved.id(),
-                                saved.generation(),
-                                saved.range().suffixStart(),
-                                saved.range().suffixEnd(),
-RangeReader.records(saved),
-                                saved.bytes(),
-                                replayed(saved)),
-                        "ID",
-                        "GENERATION",
-                        "START",
-                        "END",
-                        "RECORDS",
-                        "BYTES",
-                        "REPLAYED");
+                ranges,
+                Integer.MAX_VALUE,
+                saved -> List.of(
+                        saved.id(),
+                        saved.generation(),
+                        saved.range().suffixStart(),
+                        saved.range().suffixEnd(),
+                        RangeReader.records(saved),
+                        saved.bytes(),
+                        replayed(saved)),
+                "ID",
+                "GENERATION",
+                "START",
+                "END",
+                "RECORDS",
+                "BYTES",
+                "REPLAYED");
     }
 }

@@ -1,12 +1,12 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.Text;
+import io.twinlog.core.report.Suffix;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.twinlog.core.report.Suffix;
-import io.twinlog.cli.Text;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a failover lost.
@@ -52,13 +52,15 @@ record LossReport(
 
     String text() {
         StringBuilder text = new StringBuilder();
-        unknown.forEach(reason -> text.append("NOT FULLY KNOWN: ").append(reason).append(".\n"));
+        unknown.forEach(
+                reason -> text.append("NOT FULLY KNOWN: ").append(reason).append(".\n"));
         text.append("The failover of link '%s' to generation %d left %s%s gone.\n"
                 .formatted(link, generation, complete ? "" : "at least ", Text.count(records, "record")));
         text.append("  Window: all was kept until %s; the new writer opened at %s.\n"
                 .formatted(time(window.keptUntilMs()), time(window.failoverMs())));
         if (window.firstTimestampMs() != null) {
-            text.append("  Their timestamps: %s to %s.\n".formatted(time(window.firstTimestampMs()), time(window.lastTimestampMs())));
+            text.append("  Their timestamps: %s to %s.\n"
+                    .formatted(time(window.firstTimestampMs()), time(window.lastTimestampMs())));
         }
         text.append("  Not counted: %,d sent again by their producers, %,d replayed, %,d never committed.\n\n"
                 .formatted(resent, replayed, uncommitted));
@@ -66,7 +68,8 @@ record LossReport(
         text.append(section(Text.table(
                 transactions,
                 ROWS,
-                one -> List.of(one.transactionalId(), one.transactions(), one.records(), String.join(", ", one.topics())),
+                one -> List.of(
+                        one.transactionalId(), one.transactions(), one.records(), String.join(", ", one.topics())),
                 "TRANSACTIONAL ID",
                 "TRANSACTIONS",
                 "RECORDS",
@@ -78,14 +81,20 @@ record LossReport(
         }
         if (gaps != null && !gaps.isEmpty()) {
             text.append("\nThe old writer had also deleted %s before they were copied; see 'twinlog history'.\n"
-                    .formatted(Text.count(gaps.stream().mapToLong(gap -> gap.suffixEnd() - gap.suffixStart()).sum(), "offset")));
+                    .formatted(Text.count(
+                            gaps.stream()
+                                    .mapToLong(gap -> gap.suffixEnd() - gap.suffixStart())
+                                    .sum(),
+                            "offset")));
         }
         return text.toString();
     }
 
     private static String counts(Map<String, Long> counts, String... headings) {
         return Text.table(
-                counts.entrySet().stream().sorted(Map.Entry.<String, Long>comparingByValue().reversed()).toList(),
+                counts.entrySet().stream()
+                        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                        .toList(),
                 ROWS,
                 count -> List.of(count.getKey(), Text.number(count.getValue())),
                 headings);
@@ -96,6 +105,8 @@ record LossReport(
     }
 
     private static String time(@Nullable Long epochMs) {
-        return epochMs == null ? "an unknown time" : Instant.ofEpochMilli(epochMs).toString();
+        return epochMs == null
+                ? "an unknown time"
+                : Instant.ofEpochMilli(epochMs).toString();
     }
 }

@@ -1,20 +1,20 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.EnumMap;
+import io.twinlog.cli.quarantine.RangeReplay.Fate;
+import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import io.twinlog.core.call.Quarantined;
 import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.twinlog.cli.quarantine.RangeReplay.Fate;
+import org.apache.kafka.common.TopicPartition;
 
 /** Counts the records of one failover. */
 final class LossTally {
@@ -37,7 +37,8 @@ final class LossTally {
         /** Exact where each transaction has its own epoch. Otherwise there were at least as many. */
         int transactions() {
             return ends.values().stream()
-                    .mapToInt(epoch -> epoch.values().stream().mapToInt(Set::size).max().orElse(0))
+                    .mapToInt(epoch ->
+                            epoch.values().stream().mapToInt(Set::size).max().orElse(0))
                     .sum();
         }
     }
@@ -45,9 +46,11 @@ final class LossTally {
     LossTally(Failover failover) {
         this.failover = failover;
         for (Quarantined.Reads reads : Objects.requireNonNullElse(failover.reads(), List.<Quarantined.Reads>of())) {
-            reads.byGroup().forEach((group, ranges) -> ranges.forEach(read -> committed
-                    .computeIfAbsent(new TopicPartition(read.topic(), read.partition()), same -> new HashMap<>())
-                    .put(group, read.suffixEnd())));
+            reads.byGroup()
+                    .forEach((group, ranges) -> ranges.forEach(read -> committed
+                            .computeIfAbsent(
+                                    new TopicPartition(read.topic(), read.partition()), same -> new HashMap<>())
+                            .put(group, read.suffixEnd())));
         }
     }
 
@@ -76,7 +79,9 @@ final class LossTally {
             sender.records++;
             sender.topics.add(record.topic());
             sender.ends
-                    .computeIfAbsent(List.of(Objects.requireNonNull(record.producerId()), record.producerEpoch()), same -> new HashMap<>())
+                    .computeIfAbsent(
+                            List.of(Objects.requireNonNull(record.producerId()), record.producerEpoch()),
+                            same -> new HashMap<>())
                     .computeIfAbsent(partition, same -> new HashSet<>())
                     .add(record.transactionEnd());
         }
@@ -104,7 +109,10 @@ final class LossTally {
                 byTopic,
                 senders.entrySet().stream()
                         .map(one -> new LossReport.Producer(
-                                one.getKey(), one.getValue().transactions(), one.getValue().records, one.getValue().topics))
+                                one.getKey(),
+                                one.getValue().transactions(),
+                                one.getValue().records,
+                                one.getValue().topics))
                         .toList(),
                 failover.reads() == null ? null : byGroup,
                 flip == null ? null : flip.gaps());

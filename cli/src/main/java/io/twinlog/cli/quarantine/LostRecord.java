@@ -1,9 +1,9 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A quarantined record, as {@code export} prints it.
@@ -24,7 +24,10 @@ record LostRecord(
         byte @Nullable [] key,
         byte @Nullable [] value,
         List<Header> headers,
-        @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable Long producerId,
+
+        @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable
+        Long producerId,
+
         int producerEpoch,
         @Nullable String transactionalId,
         @Nullable String transaction,
@@ -47,7 +50,11 @@ record LostRecord(
     }
 
     int bytes() {
-        return length(key) + length(value) + headers.stream().mapToInt(one -> one.key().length() + length(one.value())).sum();
+        return length(key)
+                + length(value)
+                + headers.stream()
+                        .mapToInt(one -> one.key().length() + length(one.value()))
+                        .sum();
     }
 
     private static int length(byte @Nullable [] bytes) {

@@ -1,5 +1,7 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.call.Quarantined.Saved;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -9,10 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import io.twinlog.core.call.Quarantined;
 import java.util.Set;
 import java.util.TreeMap;
-import io.twinlog.core.call.Quarantined.Saved;
 import org.apache.kafka.common.record.internal.CompressionType;
 
 /** Puts the parts of committed transactions together across ranges, and tells which are not whole. */
@@ -29,7 +29,11 @@ final class LostTransactions {
      */
     record Key(String link, int generation, long producerId, int producerEpoch) {
         static Key of(Saved saved, LostRecord record) {
-            return new Key(saved.link(), saved.generation(), Objects.requireNonNull(record.producerId()), record.producerEpoch());
+            return new Key(
+                    saved.link(),
+                    saved.generation(),
+                    Objects.requireNonNull(record.producerId()),
+                    record.producerEpoch());
         }
     }
 

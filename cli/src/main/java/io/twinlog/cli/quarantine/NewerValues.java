@@ -1,16 +1,16 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.ArrayList;
+import io.twinlog.core.call.Quarantined.Saved;
 import java.nio.ByteBuffer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import io.twinlog.core.call.Quarantined.Saved;
+import org.jspecify.annotations.Nullable;
 
 /** Watches the keys of lost records in compacted topics, so that a replay puts no older value over a newer one. */
 final class NewerValues {

@@ -8,8 +8,6 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Listing;
 import io.twinlog.core.call.Quarantined.Saved;
-import io.twinlog.core.store.Json;
-import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +62,9 @@ public final class QuarantineCommands {
         @Option(names = "--all", description = "Every range.")
         boolean all;
 
-        @Option(names = "--abandon-replay", description = "Also ranges whose replay was interrupted and will not be repeated.")
+        @Option(
+                names = "--abandon-replay",
+                description = "Also ranges whose replay was interrupted and will not be repeated.")
         boolean abandonReplay;
 
         @Override

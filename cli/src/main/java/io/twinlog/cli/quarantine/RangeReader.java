@@ -1,28 +1,28 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.function.LongFunction;
+import io.twinlog.cli.Remote;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.call.Quarantined.Saved;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Collections;
-import java.util.function.Consumer;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.twinlog.core.call.Quarantined;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import io.twinlog.core.Refusal;
-import io.twinlog.cli.Remote;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import org.apache.kafka.common.utils.Utils;
-import io.twinlog.core.call.Quarantined.Saved;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes one saved range, a piece at a time. The earlier parts of its transactions come first. */
 final class RangeReader {
@@ -61,18 +61,21 @@ final class RangeReader {
 
     private static boolean isSmall(Saved saved) {
         return saved.bytes() <= KEPT_BYTES
-                && (saved.transactions() == null || saved.transactions().pieces().size() <= 1);
+                && (saved.transactions() == null
+                        || saved.transactions().pieces().size() <= 1);
     }
 
     private static List<Long> piecesOf(Saved saved) {
         return saved.transactions() == null
                 ? saved.pieces()
-                : Stream.concat(saved.transactions().pieces().stream(), saved.pieces().stream()).toList();
+                : Stream.concat(saved.transactions().pieces().stream(), saved.pieces().stream())
+                        .toList();
     }
 
     /** With those from before the cut. */
     static long records(Saved saved) {
-        return saved.records() + (saved.transactions() == null ? 0 : saved.transactions().records());
+        return saved.records()
+                + (saved.transactions() == null ? 0 : saved.transactions().records());
     }
 
     Saved saved() {
@@ -99,9 +102,11 @@ final class RangeReader {
                         record.timestamp(),
                         Utils.toNullableArray(record.key()),
                         Utils.toNullableArray(record.value()),
-                        record.headers().length == 0 ? List.of() : Stream.of(record.headers())
-                                .map(header -> new LostRecord.Header(header.key(), header.value()))
-                                .toList(),
+                        record.headers().length == 0
+                                ? List.of()
+                                : Stream.of(record.headers())
+                                        .map(header -> new LostRecord.Header(header.key(), header.value()))
+                                        .toList(),
                         batch.hasProducerId() ? batch.producerId() : null,
                         batch.producerEpoch(),
                         end == null ? null : names.get(batch.producerId()),
@@ -122,7 +127,8 @@ final class RangeReader {
         if (marker != null) {
             return marker.getValue();
         }
-        boolean decided = saved.transactions() != null && saved.transactions().unmarked().contains(batch.producerId());
+        boolean decided =
+                saved.transactions() != null && saved.transactions().unmarked().contains(batch.producerId());
         return new End(decided ? LostRecord.COMMITTED : LostRecord.OPEN, null, -1);
     }
 

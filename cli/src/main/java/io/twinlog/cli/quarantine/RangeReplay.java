@@ -1,31 +1,31 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.call.Quarantined.Replay;
+import io.twinlog.core.call.Quarantined.Saved;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import java.util.Collections;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import java.security.MessageDigest;
 import java.util.NavigableSet;
-import java.security.NoSuchAlgorithmException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.TopicPartition;
 import java.util.TreeSet;
-import io.twinlog.core.call.Quarantined.Replay;
-import io.twinlog.core.call.Quarantined.Saved;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
 
 /** Works out which records of one range the writer still lacks. */
 final class RangeReplay {
@@ -58,7 +58,8 @@ final class RangeReplay {
     private record Original(long offset, long timestamp) {}
 
     /** What a retry has in common with the original. */
-    private record Content(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+    private record Content(
+            @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
         static Content of(byte @Nullable [] key, byte @Nullable [] value) {
             return new Content(digest(key), digest(value));
         }
@@ -82,7 +83,9 @@ final class RangeReplay {
 
     static @Nullable ByteBuffer digest(byte @Nullable [] bytes) {
         try {
-            return bytes == null ? null : ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
+            return bytes == null
+                    ? null
+                    : ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
@@ -163,7 +166,9 @@ final class RangeReplay {
     }
 
     Fate fate(LostRecord record) {
-        return done.contains(record.offset()) ? Fate.REPLAYED : resent.contains(record.offset()) ? Fate.RESENT : Fate.GONE;
+        return done.contains(record.offset())
+                ? Fate.REPLAYED
+                : resent.contains(record.offset()) ? Fate.RESENT : Fate.GONE;
     }
 
     /** The range with what is now known to be replayed. */

@@ -1,9 +1,6 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.cli.Remote;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Reads;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.report.Event;
@@ -45,7 +42,8 @@ final class Readers {
             }
         }
         for (Saved saved : ranges) {
-            boolean rejoined = saved.transactions() != null && noted.contains(List.<Object>of(saved.link(), saved.generation()));
+            boolean rejoined =
+                    saved.transactions() != null && noted.contains(List.<Object>of(saved.link(), saved.generation()));
             if (!rejoined && !known.contains(List.<Object>of(saved.generation(), saved.range()))) {
                 throw new Refusal(
                         "This cluster does not know which groups read " + saved.id()

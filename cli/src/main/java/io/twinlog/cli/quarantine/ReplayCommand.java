@@ -1,31 +1,31 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.ArrayList;
 import io.twinlog.cli.ClusterCommand;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.twinlog.cli.Confirmation;
-import org.apache.kafka.common.KafkaException;
-import io.twinlog.core.link.Link;
-import java.util.List;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
-import io.twinlog.core.call.NoAnswer;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.twinlog.cli.PeerOptions;
-import io.twinlog.core.Refusal;
 import io.twinlog.cli.Remote;
-import java.util.Set;
 import io.twinlog.cli.Text;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import io.twinlog.cli.quarantine.LostTransactions.Unit;
 import io.twinlog.cli.quarantine.Replayer.Loss;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.Link;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -96,23 +96,32 @@ final class ReplayCommand extends ClusterCommand {
     protected void run(Remote cluster) {
         selection.requireChoice(all || transactionalId != null);
         if (transactions != null && !transactions.equalsIgnoreCase(LostRecord.COMMITTED)) {
-            throw new Refusal("Only --transactions committed can be replayed, since open and aborted ones never took effect;"
-                    + " 'quarantine export' prints their records.");
+            throw new Refusal(
+                    "Only --transactions committed can be replayed, since open and aborted ones never took effect;"
+                            + " 'quarantine export' prints their records.");
         }
         Holdings holder = new Holdings(cluster, options.link());
         List<Saved> ranges = selection.of(holder, output);
         if (transactionalId != null && !holder.names().containsValue(transactionalId)) {
-            throw new Refusal("This cluster has noted no transactional ID '" + transactionalId + "'; 'twinlog lost' lists them.");
+            throw new Refusal(
+                    "This cluster has noted no transactional ID '" + transactionalId + "'; 'twinlog lost' lists them.");
         }
         LostTransactions survey = new LostTransactions();
         holder.each(withTransactions() ? wholeLosses(holder, ranges) : ranges, output, survey::read);
         if (!dryRun) {
-            confirmation.ask("Write the chosen records of %s to the writer at %s?".formatted(Text.count(ranges.size(), "range"), writer.get(0)));
+            confirmation.ask("Write the chosen records of %s to the writer at %s?"
+                    .formatted(Text.count(ranges.size(), "range"), writer.get(0)));
         }
-        long largest = survey.committed().stream().mapToLong(unit -> withTransactions() ? unit.bytes : 0).max().orElse(0);
+        long largest = survey.committed().stream()
+                .mapToLong(unit -> withTransactions() ? unit.bytes : 0)
+                .max()
+                .orElse(0);
         try (Remote target = options.connect(writer, writerConfig);
                 WriterLogs logs = new WriterLogs(target.clientSettings());
-                ReplayProducer producer = dryRun ? null : new ReplayProducer(target.clientSettings(), survey.codec(), Math.max(largest, survey.largestBatch()))) {
+                ReplayProducer producer = dryRun
+                        ? null
+                        : new ReplayProducer(
+                                target.clientSettings(), survey.codec(), Math.max(largest, survey.largestBatch()))) {
             show(ranges, replay(holder, ranges, survey, new Replayer.Target(logs, producer, overwriteNewer)));
         } catch (KafkaException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
@@ -137,7 +146,9 @@ final class ReplayCommand extends ClusterCommand {
                 throw new Refusal("Not all parts of the transactions are saved yet: " + unsaved.get() + ".");
             }
         }
-        return holder.ranges().stream().filter(saved -> losses.contains(Loss.of(saved))).toList();
+        return holder.ranges().stream()
+                .filter(saved -> losses.contains(Loss.of(saved)))
+                .toList();
     }
 
     private ReplayTally replay(Holdings holder, List<Saved> ranges, LostTransactions survey, Replayer.Target target) {
@@ -190,7 +201,8 @@ final class ReplayCommand extends ClusterCommand {
                     .ifPresentOrElse(
                             reason -> {
                                 tally.leftOut(name, reason);
-                                unit.records.forEach((id, records) -> tally.add(id, ReplayTally.Count.NOT_WHOLE, records));
+                                unit.records.forEach(
+                                        (id, records) -> tally.add(id, ReplayTally.Count.NOT_WHOLE, records));
                             },
                             () -> whole.add(unit));
         }
@@ -220,7 +232,14 @@ final class ReplayCommand extends ClusterCommand {
         String table = Text.table(
                 outcomes,
                 Integer.MAX_VALUE,
-                one -> List.of(one.id(), one.replayed(), one.replayedBefore(), one.resent(), one.superseded(), one.notWhole(), one.notChosen()),
+                one -> List.of(
+                        one.id(),
+                        one.replayed(),
+                        one.replayedBefore(),
+                        one.resent(),
+                        one.superseded(),
+                        one.notWhole(),
+                        one.notChosen()),
                 "ID",
                 dryRun ? "WOULD REPLAY" : "REPLAYED",
                 "REPLAYED BEFORE",

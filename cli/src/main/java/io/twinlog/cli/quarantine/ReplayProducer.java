@@ -1,19 +1,19 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.function.BooleanSupplier;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Quarantined.Saved;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import io.twinlog.core.Refusal;
-import java.nio.charset.StandardCharsets;
-import io.twinlog.core.call.Quarantined.Saved;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * A replay's transactions. They share one transactional ID, so a second replay fences the first. An open one holds up
@@ -36,7 +36,8 @@ final class ReplayProducer implements AutoCloseable {
     ReplayProducer(Map<String, Object> writerSettings, CompressionType codec, long largestBytes) {
         Map<String, Object> settings = new HashMap<>(writerSettings);
         settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, TRANSACTIONAL_ID);
-        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) Math.min(600_000, TIMEOUT_MS + largestBytes / SLOWEST_BYTES_A_MS));
+        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int)
+                Math.min(600_000, TIMEOUT_MS + largestBytes / SLOWEST_BYTES_A_MS));
         settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, codec.name);
         // The writer has the limits that count.
         settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, Integer.MAX_VALUE);
@@ -63,7 +64,8 @@ final class ReplayProducer implements AutoCloseable {
         record.headers().forEach(header -> copy.headers().add(header.key(), header.value()));
         byte[] mark = (saved.id() + "#" + record.offset()).getBytes(StandardCharsets.UTF_8);
         boolean fitsOnlyCompressed = compresses && record.bytes() > topicLimit;
-        if (fitsOnlyCompressed || record.bytes() + FRAMING_BYTES + RangeReplay.HEADER.length() + mark.length <= topicLimit) {
+        if (fitsOnlyCompressed
+                || record.bytes() + FRAMING_BYTES + RangeReplay.HEADER.length() + mark.length <= topicLimit) {
             copy.headers().add(RangeReplay.HEADER, mark);
         }
         return copy;

@@ -1,14 +1,14 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.quarantine.RangeReplay.Fate;
+import io.twinlog.cli.quarantine.ReplayTally.Count;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.twinlog.cli.quarantine.RangeReplay.Fate;
-import io.twinlog.cli.quarantine.ReplayTally.Count;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Writes groups of records from some ranges, each group whole or not at all, and several groups to a transaction. */
 final class ReplayRound {
@@ -29,7 +29,8 @@ final class ReplayRound {
         }
     }
 
-    ReplayRound(Replayer.Target target, NewerValues newer, ReplayTally tally, Consumer<Set<RangeReplay>> beforeWriting) {
+    ReplayRound(
+            Replayer.Target target, NewerValues newer, ReplayTally tally, Consumer<Set<RangeReplay>> beforeWriting) {
         this.target = target;
         this.newer = newer;
         this.tally = tally;
@@ -49,7 +50,8 @@ final class ReplayRound {
         } else {
             waiting.add(group);
             waitingRecords += group.size();
-            waitingBytes += group.stream().mapToLong(item -> item.record().bytes()).sum();
+            waitingBytes +=
+                    group.stream().mapToLong(item -> item.record().bytes()).sum();
             if (waitingRecords >= RECORDS_A_TRANSACTION || waitingBytes >= BYTES_A_TRANSACTION) {
                 flush();
             }
@@ -78,8 +80,8 @@ final class ReplayRound {
                 latest.replayed = item.record().offset();
             }
         }
-        waiting.forEach(group ->
-                group.forEach(item -> tally.add(item.range().saved.id(), item.fate() == Fate.REPLAYED ? Count.REPLAYED : Count.SUPERSEDED, 1)));
+        waiting.forEach(group -> group.forEach(item -> tally.add(
+                item.range().saved.id(), item.fate() == Fate.REPLAYED ? Count.REPLAYED : Count.SUPERSEDED, 1)));
         waiting.clear();
         waitingRecords = 0;
         waitingBytes = 0;
@@ -98,7 +100,8 @@ final class ReplayRound {
             NewerValues.Latest latest = newer.of(item.range(), item.record());
             if (latest == null) {
                 items.add(item);
-            } else if (replayed.getOrDefault(latest, latest.replayed) < item.record().offset()) {
+            } else if (replayed.getOrDefault(latest, latest.replayed)
+                    < item.record().offset()) {
                 replayed.put(latest, item.record().offset());
                 items.add(item);
             }
@@ -114,7 +117,10 @@ final class ReplayRound {
         }
         beforeWriting.accept(items.stream().map(Item::range).collect(Collectors.toSet()));
         var records = items.stream()
-                .map(item -> producer.copy(item.range().saved, item.record(), target.logs().topic(item.record().topic()).maxBytes()))
+                .map(item -> producer.copy(
+                        item.range().saved,
+                        item.record(),
+                        target.logs().topic(item.record().topic()).maxBytes()))
                 .toList();
         return producer.write(records, () -> {
             if (!target.overwrites()) {

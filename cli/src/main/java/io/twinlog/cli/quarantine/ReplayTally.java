@@ -1,12 +1,12 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.call.Quarantined.Saved;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Set;
-import io.twinlog.core.call.Quarantined.Saved;
+import java.util.stream.LongStream;
 
 /** What a replay did with each record. */
 final class ReplayTally {
@@ -26,7 +26,14 @@ final class ReplayTally {
      * @param superseded records of compacted topics whose key has a newer value, and the rest of their transactions
      * @param notWhole records of transactions that cannot be written whole
      */
-    record Outcome(String id, long replayed, long replayedBefore, long resent, long superseded, long notWhole, long notChosen) {}
+    record Outcome(
+            String id,
+            long replayed,
+            long replayedBefore,
+            long resent,
+            long superseded,
+            long notWhole,
+            long notChosen) {}
 
     /** A producer with a transaction that was not written. */
     record LeftOut(String producer, String reason) {}

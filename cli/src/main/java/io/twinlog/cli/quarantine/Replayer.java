@@ -1,26 +1,26 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.quarantine.Fates.Held;
+import io.twinlog.cli.quarantine.LostTransactions.Key;
+import io.twinlog.cli.quarantine.LostTransactions.Unit;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.call.Quarantined.Saved;
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import io.twinlog.core.call.Quarantined;
-import io.twinlog.core.Refusal;
 import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
 import java.util.TreeMap;
 import java.util.UUID;
-import io.twinlog.cli.quarantine.Fates.Held;
-import io.twinlog.cli.quarantine.LostTransactions.Key;
-import io.twinlog.cli.quarantine.LostTransactions.Unit;
-import io.twinlog.core.call.Quarantined.Saved;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes quarantined records to the writer, each at most once. A range counts as unfinished from before its first record
@@ -58,11 +58,14 @@ final class Replayer {
     void replayRecords(List<Saved> ranges, Predicate<LostRecord> chosen, Progress progress) {
         Predicate<LostRecord> wanted = chosen.and(record -> record.transaction() == null);
         for (List<Held> batch : Fates.batches(held(ranges))) {
-            round(batch, wanted, (judged, round) -> judged.forEach(range -> range.reader.forEach(record -> {
-                if (wanted.test(record)) {
-                    round.offer(List.of(new ReplayRound.Item(range, record)));
-                }
-            })));
+            round(
+                    batch,
+                    wanted,
+                    (judged, round) -> judged.forEach(range -> range.reader.forEach(record -> {
+                        if (wanted.test(record)) {
+                            round.offer(List.of(new ReplayRound.Item(range, record)));
+                        }
+                    })));
             progress.add(batch.size());
         }
     }
@@ -104,12 +107,14 @@ final class Replayer {
         });
     }
 
-    private void round(List<Held> ranges, Predicate<LostRecord> wanted, BiConsumer<List<RangeReplay>, ReplayRound> offer) {
+    private void round(
+            List<Held> ranges, Predicate<LostRecord> wanted, BiConsumer<List<RangeReplay>, ReplayRound> offer) {
         if (ranges.isEmpty()) {
             return;
         }
         Fates.Judged judged = fates.judge(ranges, wanted);
-        List<RangeReplay> relevant = judged.ranges().stream().filter(range -> !range.isEmpty()).toList();
+        List<RangeReplay> relevant =
+                judged.ranges().stream().filter(range -> !range.isEmpty()).toList();
         Set<RangeReplay> begun = new HashSet<>();
         ReplayRound round = new ReplayRound(target, newerValues(relevant, judged.ends()), tally, touched -> {
             List<RangeReplay> fresh = touched.stream().filter(begun::add).toList();
@@ -119,7 +124,9 @@ final class Replayer {
         offer.accept(relevant, round);
         round.flush();
         if (target.producer() != null) {
-            judged.ranges().stream().filter(range -> range.saved.replayUnfinished()).forEach(begun::add);
+            judged.ranges().stream()
+                    .filter(range -> range.saved.replayUnfinished())
+                    .forEach(begun::add);
             note(List.copyOf(begun), range -> range.noted(null));
         }
         judged.ranges().forEach(range -> fates.remember(new Held(holder, range.noted(null))));
@@ -130,7 +137,8 @@ final class Replayer {
         for (RangeReplay range : ranges) {
             TopicPartition partition = RangeReplay.target(range.saved);
             if (!ends.containsKey(partition)) {
-                throw new Refusal("The writer has no partition " + partition + "; create it, or use 'quarantine export'.");
+                throw new Refusal(
+                        "The writer has no partition " + partition + "; create it, or use 'quarantine export'.");
             }
             WriterLogs.Topic topic = target.logs().topic(partition.topic());
             if (topic.compacted()) {
@@ -161,7 +169,11 @@ final class Replayer {
     /** Tells the history that this run has ended. */
     void finish() {
         written.forEach((loss, ranges) -> {
-            long records = ranges.stream().map(tally::of).distinct().mapToLong(ReplayTally.Outcome::replayed).sum();
+            long records = ranges.stream()
+                    .map(tally::of)
+                    .distinct()
+                    .mapToLong(ReplayTally.Outcome::replayed)
+                    .sum();
             holder.cluster.order(new Quarantined.NoteReplayRun(run, loss.link(), loss.generation(), records, true));
         });
     }
@@ -171,6 +183,7 @@ final class Replayer {
     }
 
     private void note(List<RangeReplay> replays, Function<RangeReplay, Saved> state) {
-        Ahead.each(replays, replay -> holder.cluster.order(new Quarantined.NoteReplay(state.apply(replay))), done -> {});
+        Ahead.each(
+                replays, replay -> holder.cluster.order(new Quarantined.NoteReplay(state.apply(replay))), done -> {});
     }
 }

@@ -1,17 +1,17 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.HashSet;
-import io.twinlog.core.link.Link;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.call.Operator;
-import java.util.Optional;
 import io.twinlog.cli.Output;
 import io.twinlog.core.Refusal;
-import java.util.Set;
 import io.twinlog.core.Spelling;
-import java.util.TreeSet;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.Link;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that choose saved ranges. */
@@ -35,7 +35,8 @@ final class Selection {
         List<Link> links = holdings.links();
         List<Saved> chosen = holdings.ranges().stream()
                 .filter(saved -> ids.isEmpty() || ids.contains(saved.id()))
-                .filter(saved -> topics.isEmpty() || topics.contains(saved.range().topic()))
+                .filter(saved ->
+                        topics.isEmpty() || topics.contains(saved.range().topic()))
                 .filter(saved -> partition == null || partition == saved.range().partition())
                 .filter(saved -> generation == null || generation == saved.generation())
                 .toList();
@@ -60,8 +61,9 @@ final class Selection {
             unsaved = Optional.of("what never crossed is on the old writer of link '%s', which has not rejoined"
                     .formatted(link.name()));
         } else if (unsaved.isEmpty() && empty && holdings.mayBeDeposed(link)) {
-            unsaved = Optional.of("this writer of link '%s' has no lease, and may have been replaced; see 'twinlog status'"
-                    .formatted(link.name()));
+            unsaved = Optional.of(
+                    "this writer of link '%s' has no lease, and may have been replaced; see 'twinlog status'"
+                            .formatted(link.name()));
         }
         unsaved.ifPresent(reason -> {
             if (empty) {
@@ -79,8 +81,8 @@ final class Selection {
             known.add(saved.range().topic());
         }
         if (!unknownIds.isEmpty()) {
-            throw new Refusal("This cluster's quarantine has no range " + unknownIds.iterator().next()
-                    + "; see 'quarantine list'.");
+            throw new Refusal("This cluster's quarantine has no range "
+                    + unknownIds.iterator().next() + "; see 'quarantine list'.");
         }
         if (known.containsAll(topics)) {
             return;

@@ -1,10 +1,6 @@
 package io.twinlog.cli.quarantine;
 
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.clients.admin.Config;
 import io.twinlog.core.Futures;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,6 +11,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,6 +19,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Reads what the writer has committed, in many partitions at once. */
@@ -37,11 +36,14 @@ final class WriterLogs implements AutoCloseable {
     record Topic(int maxBytes, boolean compacted, long remembersMs) {
         static Topic of(Config config) {
             String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
-            long tombstonesMs = Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
-            long recordsMs = Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value());
+            long tombstonesMs = Long.parseLong(
+                    config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
+            long recordsMs =
+                    Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value());
             boolean expires = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE) && recordsMs >= 0;
             return new Topic(
-                    Integer.parseInt(config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG).value()),
+                    Integer.parseInt(
+                            config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG).value()),
                     policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
                     expires ? Math.min(tombstonesMs, recordsMs) : tombstonesMs);
         }

@@ -3,12 +3,12 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.twinlog.core.call.Quarantined.Replay;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -61,20 +61,24 @@ class RangeReplayTest {
                                 .toArray(SimpleRecord[]::new))
                 .buffer());
         Suffix suffix = new Suffix("payments", 0, 10, 10 + values.length);
-        return new RangeReplay(new RangeReader(
-                new Saved(
-                        id,
-                        "main",
-                        2,
-                        TIME,
-                        new UUID(1, 1),
-                        suffix,
-                        values.length,
-                        batch.length,
-                        0,
-                        List.of(0L),
-replay, null),
-                piece -> batch, Map.of()), record -> true);
+        return new RangeReplay(
+                new RangeReader(
+                        new Saved(
+                                id,
+                                "main",
+                                2,
+                                TIME,
+                                new UUID(1, 1),
+                                suffix,
+                                values.length,
+                                batch.length,
+                                0,
+                                List.of(0L),
+                                replay,
+                                null),
+                        piece -> batch,
+                        Map.of()),
+                record -> true);
     }
 
     private static ConsumerRecord<byte[], byte[]> onWriter(String value, long timestamp) {

@@ -1,10 +1,10 @@
 package io.twinlog.core.call;
 
-import java.util.Objects;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,18 @@ public interface Quarantined {
 
         public Saved with(Replay progress) {
             return new Saved(
-                    id, link, generation, timeMs, topicId, range, records, bytes, storePartition, pieces, progress, transactions);
+                    id,
+                    link,
+                    generation,
+                    timeMs,
+                    topicId,
+                    range,
+                    records,
+                    bytes,
+                    storePartition,
+                    pieces,
+                    progress,
+                    transactions);
         }
 
         /** Whether a replay began that has not reported its end. */
