@@ -61,7 +61,10 @@ final class WriterLogs implements AutoCloseable {
     Topic topic(String name) {
         return topics.computeIfAbsent(name, absent -> {
             ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
-            return Topic.of(await(admin.describeConfigs(Set.of(topic)).all()).values().iterator().next());
+            return Topic.of(await(admin.describeConfigs(Set.of(topic)).all())
+                    .values()
+                    .iterator()
+                    .next());
         });
     }
 
