@@ -106,7 +106,7 @@ final class Faults {
                 yield restart("cut the power of ", broker, ms, target -> sandbox.powerLoss(target, tails));
             }
             case FILL_BROKER -> fill(broker, ms);
-            case OLD_DISK -> restart("put an old disk into ", driver(site), ms, sandbox::restoreDisk);
+            case OLD_DISK -> restart("put an old disk into ", driver(site), ms, sandbox::restore);
             case ISOLATE_BROKER -> hold("isolate " + broker, ms, () -> sandbox.isolate(broker), heal);
             case KILL_CONTROLLER -> restart("kill ", controller(site).name(), ms, sandbox::kill);
             case PAUSE_CONTROLLER -> pause(controller(site).name(), ms);
