@@ -185,3 +185,62 @@ tests:
             exp_annotations:
               summary: Link bad has been paused for an hour.
               description: Run 'twinlog link resume'.
+
+  - name: two writers, and not one cluster's two drivers
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_link_writer{link="bad", job="east"}', values: 1 1}
+      - {series: 'twinlog_link_writer{link="bad", job="west"}', values: 1 1}
+      - {series: 'twinlog_link_writer{link="ok", job="east", instance="1"}', values: 1 1}
+      - {series: 'twinlog_link_writer{link="ok", job="east", instance="2"}', values: 1 1}
+      - {series: 'twinlog_link_writer{link="ok", job="west"}', values: 0 0}
+    alert_rule_test:
+      - {alertname: TwinlogTwoWriters, eval_time: 15s}
+      - alertname: TwinlogTwoWriters
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {link: bad, severity: critical}
+            exp_annotations:
+              summary: Both clusters take the writes of link bad.
+              description: An operator has vouched wrongly. Stop the clients of one cluster, and restore the line between the two.
+
+  - name: a flip, for ten minutes, although the old writer stays at its generation
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_link_generation{link="bad", job="east"}', values: 1x20}
+      - {series: 'twinlog_link_generation{link="bad", job="west"}', values: 1 1 2x18}
+      - {series: 'twinlog_link_generation{link="ok", job="east"}', values: 3x20}
+    alert_rule_test:
+      - {alertname: TwinlogFlipped, eval_time: 1m45s}
+      - alertname: TwinlogFlipped
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {link: bad, severity: warning}
+            exp_annotations:
+              summary: Link bad has flipped, to generation 2.
+              description: "'twinlog history' says who ordered it, and what it lost."
+      - {alertname: TwinlogFlipped, eval_time: 13m}
+
+  - name: a cut line that also hides the writer from Prometheus advises no failover
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_link_writer{link="bad", job="west"}', values: 0x3}
+      - {series: 'twinlog_problem{link="bad", job="west", code="line-cut"}', values: 1x3}
+      - {series: 'twinlog_link_loss_seconds{link="bad", job="west"}', values: 20 80 140}
+      - {series: 'twinlog_link_loss_seconds{link="ok", job="west"}', values: 20 1 1}
+    alert_rule_test:
+      - {alertname: TwinlogNoWriter, eval_time: 2m}
+      - alertname: TwinlogLineCut
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {link: bad, severity: critical}
+            exp_annotations:
+              summary: The writer of link bad is alive behind a cut line.
+              description: Repair the line. Do not fail over.
+      - alertname: TwinlogLossHigh
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {link: bad, severity: critical}
+            exp_annotations:
+              summary: A failover of link bad would lose 2m 20s of writes.
+              description: "'twinlog status' lists the worst partitions first."

@@ -11,12 +11,39 @@ groups:
           summary: "Link {{ $labels.link }} is not ready for a failover."
           description: "Run 'twinlog check' for the cause and the remedy."
       - alert: TwinlogNoWriter
-        expr: max by (link) (twinlog_link_writer) == 0
+        expr: max by (link) (twinlog_link_writer) == 0 unless on (link) twinlog_problem{code="line-cut"}
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No cluster that reports is the writer of link {{ $labels.link }}."
           description: "If the writer's region is dead, run 'twinlog failover' on the standby."
+      - alert: TwinlogTwoWriters
+        expr: count by (link) (max by (link, job) (twinlog_link_writer) == 1) > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Both clusters take the writes of link {{ $labels.link }}."
+          description: "An operator has vouched wrongly. Stop the clients of one cluster, and restore the line between the two."
+      - alert: TwinlogFlipped
+        expr: max by (link) (twinlog_link_generation) > max by (link) (min_over_time(twinlog_link_generation[10m] offset 30s))
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} has flipped, to generation {{ $value }}."
+          description: "'twinlog history' says who ordered it, and what it lost."
+      - alert: TwinlogLineCut
+        expr: max by (link) (twinlog_problem{code="line-cut"}) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The writer of link {{ $labels.link }} is alive behind a cut line."
+          description: "Repair the line. Do not fail over."
+      - alert: TwinlogLossHigh
+        expr: max by (link) (twinlog_link_loss_seconds) > 10
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A failover of link {{ $labels.link }} would lose {{ $value | humanizeDuration }} of writes."
+          description: "'twinlog status' lists the worst partitions first."
       - alert: TwinlogNoLease
         expr: max by (link) (twinlog_problem{code="no-lease"}) == 1
         for: 15s

@@ -2,7 +2,7 @@
 rules:
   - pattern: 'twinlog<type=Link, name=Writer, link=([^,>]+)><>Value'
     name: twinlog_link_writer
-    help: 1 while this cluster takes the link's writes
+    help: 1 while this cluster takes the link's writes, under a lease
     type: GAUGE
     labels: {link: "$1"}
   - pattern: 'twinlog<type=Link, name=Standby, link=([^,>]+)><>Value'
@@ -29,6 +29,18 @@ rules:
     name: twinlog_link_partitions
     help: Partitions in the link
     type: GAUGE
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=LossMs, link=([^,>]+)><>Value'
+    name: twinlog_link_loss_seconds
+    help: The most that a failover would lose now
+    type: GAUGE
+    valueFactor: 0.001
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=SafeOffsetsAgeMs, link=([^,>]+)><>Value'
+    name: twinlog_link_safe_offsets_age_seconds
+    help: A failover keeps the offset commits that are older than this
+    type: GAUGE
+    valueFactor: 0.001
     labels: {link: "$1"}
   - pattern: 'twinlog<type=Link, name=LagRecords, link=([^,>]+)><>Value'
     name: twinlog_link_lag_records

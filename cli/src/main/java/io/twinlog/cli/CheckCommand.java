@@ -21,7 +21,8 @@ final class CheckCommand extends ClusterCommand {
         json.put("ready", ready).remove("lags");
         output.result(
                 json,
-                () -> verdict(ready, status)
+                () -> StatusText.alarm(status)
+                        + verdict(ready, status)
                         + StatusText.summary(status)
                         + StatusText.section(StatusText.problems(status.problems(), Integer.MAX_VALUE, "")));
         failIf(!ready);
@@ -31,6 +32,9 @@ final class CheckCommand extends ClusterCommand {
     private static String verdict(boolean ready, LinkStatus status) {
         if (ready) {
             return "READY for a failover.\n";
+        }
+        if (status.has(Problem.LINE_CUT)) {
+            return "DO NOT FAIL OVER: the writer is alive behind a cut line.\n";
         }
         return status.promotable()
                 ? "AT RISK: the standby is promotable, but see the problems below.\n"

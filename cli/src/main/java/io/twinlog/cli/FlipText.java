@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
@@ -37,6 +38,9 @@ final class FlipText {
     static String details(FlipReport report) {
         String were = report.dryRun() ? "would be" : "were";
         StringBuilder text = new StringBuilder();
+        if (report.lossWindow() != null) {
+            text.append(window(report.lossWindow(), were));
+        }
         if (!report.partitions().isEmpty()) {
             text.append("\nCuts (the first offset of the new generation):\n")
                     .append(Text.table(
@@ -85,6 +89,15 @@ final class FlipText {
                     .collect(joining(", ", "\nTime: ", ".\n")));
         }
         return text.toString();
+    }
+
+    private static String window(FlipReport.LossWindow window, String were) {
+        Instant until = Instant.ofEpochMilli(window.untilMs());
+        Long fromMs = window.fromMs();
+        return fromMs == null
+                ? "Writes that %s lost date from before %s; how long before is not known.\n".formatted(were, until)
+                : "Any writes that %s lost date from %s to %s (%s).\n"
+                        .formatted(were, Instant.ofEpochMilli(fromMs), until, Text.time(window.untilMs() - fromMs));
     }
 
     /** The largest first. */

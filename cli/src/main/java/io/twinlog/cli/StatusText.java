@@ -1,7 +1,11 @@
 package io.twinlog.cli;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
@@ -23,13 +27,14 @@ final class StatusText {
 
     static String of(LinkStatus status) {
         List<PartitionLag> behind = status.lags().stream()
-                .filter(lag -> !Objects.equals(lag.lagRecords(), 0L))
+                .filter(lag -> !Objects.equals(lag.lagRecords(), 0L) || Objects.requireNonNullElse(lag.keptMs(), 0L) > 0)
                 .toList();
         // A failing sync is shown once, with the syncs.
         List<Problem> problems = status.problems().stream()
                 .filter(problem -> !problem.code().equals("sync-failing"))
                 .toList();
-        String head = summary(status)
+        String head = alarm(status)
+                + summary(status)
                 + section(problems(problems, PROBLEMS, "'twinlog check' lists all"))
                 + section(syncs(status.syncs()));
         int rows = SCREEN_LINES - (int) head.lines().count() - TABLE_FRAME_LINES;
@@ -40,10 +45,27 @@ final class StatusText {
                         lag -> List.of(
                                 lag.topic() + "-" + lag.partition(),
                                 Text.number(lag.lagRecords()),
-                                Text.time(lag.lagMs())),
+                                Text.time(lag.arrivedMs()),
+                                Text.time(lag.lagMs()),
+                                Text.time(lag.keptMs())),
                         "PARTITION BEHIND",
                         "RECORDS",
-                        "TIME"));
+                        "TO ARRIVE",
+                        "TO REPLICATE",
+                        "TO BE KEPT"));
+    }
+
+    /** The first line, if there is one that nobody may miss. */
+    static String alarm(LinkStatus status) {
+        return status.has(Problem.NO_WRITER) ? "NO CLUSTER TAKES WRITES.\n" : "";
+    }
+
+    private static String releases(LinkStatus status) {
+        Map<String, Long> counts =
+                status.releases().values().stream().collect(groupingBy(release -> release, TreeMap::new, counting()));
+        return counts.entrySet().stream()
+                .map(each -> each.getKey() + " on " + Text.count(each.getValue(), "node"))
+                .collect(joining(", "));
     }
 
     static String summary(LinkStatus status) {
@@ -52,7 +74,9 @@ final class StatusText {
                         status.link(),
                         status.role().equals("fenced") ? "fenced" : "the " + status.role(),
                         status.generation(),
-                        status.phase().name().toLowerCase(Locale.ROOT),
+                        status.phase().takesWrites() && !status.writes()
+                                ? "without a lease"
+                                : status.phase().name().toLowerCase(Locale.ROOT),
                         status.paused() ? ", paused" : ""));
         if (status.activity() != null) {
             text.append("  Under way: ").append(status.activity()).append('\n');
@@ -61,6 +85,11 @@ final class StatusText {
         if (!status.phase().writerSide()) {
             text.append(".  Promotable: ").append(status.promotable() ? "yes" : "NO");
         }
+        if (!status.releases().isEmpty()) {
+            text.append(".  Twinlog ").append(releases(status));
+        }
+        text.append(".\n  A failover would lose: ")
+                .append(status.lossMs() == null ? Text.UNKNOWN : "up to " + Text.time(status.lossMs()) + " of writes");
         text.append(".\n  Lag in records: %s, over %s of %s.\n"
                 .formatted(
                         Text.number(status.lagRecords()),
@@ -76,11 +105,11 @@ final class StatusText {
     /** Those that block a failover come first. */
     static String problems(List<Problem> problems, int limit, String whereTheRestIs) {
         return problems.stream()
-                        .sorted(Comparator.comparing(problem -> !problem.blocking()))
+                        .sorted(Problem.WORST_FIRST)
                         .limit(limit)
                         .map(problem -> "  %s %s\n          %s\n"
                                 .formatted(
-                                        problem.blocking() ? "PROBLEM" : "warning",
+                                        problem.blocking() || problem.code().equals(Problem.NO_WRITER) ? "PROBLEM" : "warning",
                                         oneLine(problem.text()),
                                         problem.remedy()))
                         .collect(joining())

@@ -58,12 +58,15 @@ class StatusTextTest {
                 false,
                 "writer",
                 null,
+                false,
+                lag,
                 lag,
                 1,
                 lags.size(),
                 lags,
                 Map.of(),
                 syncs,
-                problems);
+                problems,
+                Map.of("broker 1", "0.3.0", "witness", "0.3.0"));
     }
 }

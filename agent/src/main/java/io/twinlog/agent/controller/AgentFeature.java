@@ -31,11 +31,13 @@ public final class AgentFeature {
     public static Features<SupportedVersionRange> advertiseOnBroker(Features<SupportedVersionRange> stock) {
         Map<String, SupportedVersionRange> features = new HashMap<>(stock.features());
         features.put(NAME, new SupportedVersionRange((short) 0, LATEST));
+        features.put(NodeReleases.FEATURE, new SupportedVersionRange((short) 0, NodeReleases.own()));
         return Features.supportedFeatures(features);
     }
 
     public static void advertiseOnController(Map<String, VersionRange> features) {
         features.put(NAME, VersionRange.of(0, LATEST));
+        features.put(NodeReleases.FEATURE, VersionRange.of(0, NodeReleases.own()));
     }
 
     /** Our record bypasses Kafka's own check, and a plain broker that is already registered would stay. */

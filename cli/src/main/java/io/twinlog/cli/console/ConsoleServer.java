@@ -19,7 +19,10 @@ import java.util.function.Supplier;
 
 /** Serves the page's three files and its data, and nothing else. */
 public final class ConsoleServer implements AutoCloseable {
-    private static final int THREADS = 4;
+    /** A connection that stalls holds a thread, but only for this many seconds. */
+    private static final String STALL_SECONDS = "10";
+
+    private static final int THREADS = 64;
     private static final String POLICY =
             "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; frame-ancestors 'none'";
     private static final String LOOPBACK_HOST = "(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?";
@@ -38,6 +41,8 @@ public final class ConsoleServer implements AutoCloseable {
                 "/console.css", file("console.css", "text/css"),
                 "/console.js", file("console.js", "text/javascript"),
                 "/picture.json", new Resource("application/json", () -> utf8(Json.write(picture.get()))));
+        System.setProperty("sun.net.httpserver.maxReqTime", STALL_SECONDS);
+        System.setProperty("sun.net.httpserver.maxRspTime", STALL_SECONDS);
         try {
             this.server = HttpServer.create(new InetSocketAddress(listen.host(), listen.port()), 0);
         } catch (IOException e) {

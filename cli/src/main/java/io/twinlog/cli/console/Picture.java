@@ -25,7 +25,8 @@ public record Picture(
     public record Sample(
             long timeMs,
             @Nullable Long lagRecords,
-            @Nullable Long pointAgeMs) {}
+            @Nullable Long pointAgeMs,
+            @Nullable Long lossMs) {}
 
     /** An event of the history, without its long lists. */
     public record Entry(

@@ -73,7 +73,8 @@ public final class Watch implements AutoCloseable {
                 System.currentTimeMillis(),
                 view.map(LinkStatus::lagRecords).orElse(null),
                 view.map(status -> status.figures().get("recovery_point_age_ms"))
-                        .orElse(null)));
+                        .orElse(null),
+                view.map(LinkStatus::lossMs).orElse(null)));
         if (samples.size() > MOST_SAMPLES) {
             samples.remove();
         }

@@ -32,6 +32,15 @@ function card(title, tone, role, facts) {
   return element("section", tone, element("h2", "", title), element("p", "role", role), element("dl", "", ...rows));
 }
 
+const writes = (status) => status != null && (status.takes_writes ?? status.role === "writer");
+const has = (status, code) => status.problems.some((problem) => problem.code === code);
+const loss = (status) => (status.loss_ms == null ? "unknown" : `up to ${span(status.loss_ms)}`);
+
+function releases(status) {
+  const own = Object.entries(status.releases).filter(([node]) => /^(broker|controller) /.test(node));
+  return [...new Set(own.map(([, release]) => release))].join(", ") || "unknown";
+}
+
 function regionCard(region, nowMs) {
   const status = region.status;
   if (!status) {
@@ -42,9 +51,11 @@ function regionCard(region, nowMs) {
   if (status.activity) facts.push(["Under way", status.activity]);
   if (status.paused) facts.push(["Mirroring", "paused"]);
   facts.push(["Partitions", `${number(status.partitions)} in ${number(status.topics)} topics`]);
-  if (status.role === "writer") return card(region.address, "good", "Writer", facts);
+  facts.push(["Twinlog", releases(status)]);
+  if (writes(status)) return card(region.address, "good", "Writer", facts);
+  if (status.role === "writer") return card(region.address, "bad", "Writer without a lease", facts);
   if (status.role === "fenced") return card(region.address, "bad", "Fenced", facts);
-  facts.push(["Lag in records", number(status.lag_records)], ["Would be cut", number(status.figures.records_at_risk)]);
+  facts.push(["A failover loses", loss(status)], ["Lag in records", number(status.lag_records)], ["Would be cut", number(status.figures.records_at_risk)]);
   return status.promotable
     ? card(region.address, "good", "Standby, promotable", facts)
     : card(region.address, "warn", "Standby, not promotable", facts);
@@ -64,7 +75,10 @@ function witnessCard(picture) {
 }
 
 function headline(picture, statuses) {
-  const writers = picture.regions.filter((region) => region.status?.role === "writer");
+  const writers = picture.regions.filter((region) => writes(region.status));
+  const cutOff = statuses.find((status) => has(status, "line-cut"));
+  if (cutOff) return ["bad", `The writer is alive behind a cut line. Do not fail over: the loss would be ${loss(cutOff)}.`];
+  if (writers.length === 0 && statuses.some((status) => has(status, "no-writer"))) return ["bad", "No cluster takes writes."];
   if (writers.length === 0) return ["bad", "No cluster that answers is the writer."];
   if (writers.length > 1) return ["bad", "Both clusters say that they are the writer."];
   const ready = statuses.some((status) => status.promotable && !status.problems.some((problem) => problem.blocking));
@@ -75,11 +89,12 @@ function drawProblems(statuses) {
   // Each cluster also passes on what the other reports.
   const own = (problem) => problem.text.replace(/^The (writer|standby) reports: /, "");
   const distinct = new Map(statuses.flatMap((status) => status.problems).map((problem) => [own(problem), problem]));
-  const problems = [...distinct.values()].sort((a, b) => b.blocking - a.blocking);
+  const weight = (problem) => (["no-writer", "line-cut"].includes(problem.code) ? 2 : Number(problem.blocking));
+  const problems = [...distinct.values()].sort((a, b) => weight(b) - weight(a));
   byId("problems-section").hidden = problems.length === 0;
   byId("problems").replaceChildren(
     ...problems.map((problem) =>
-      element("li", problem.blocking ? "bad" : "warn", problem.text, element("p", "quiet", problem.remedy))),
+      element("li", weight(problem) ? "bad" : "warn", problem.text, element("p", "quiet", problem.remedy))),
   );
 }
 
@@ -166,6 +181,7 @@ function draw(picture) {
   say(...headline(picture, statuses));
   byId("sites").replaceChildren(local, witnessCard(picture), peer);
   drawProblems(statuses);
+  drawChart(byId("loss"), picture.samples, "loss_ms");
   drawChart(byId("lag"), picture.samples, "lag_records");
   drawChart(byId("point"), picture.samples, "point_age_ms");
   drawMap((statuses.find((status) => status.role === "standby") ?? statuses[0])?.lags ?? []);

@@ -1,10 +1,14 @@
 package io.twinlog.core.call;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The protocol that a cluster or a witness speaks. A release keeps every call and field of earlier protocols, and uses
  * its own only with those that speak it.
+ *
+ * @param release of a witness, from 0.3.0 on
  */
-public record ProtocolVersion(int version) {
+public record ProtocolVersion(int version, @Nullable String release) {
     /** Release 0.1.0, which does not serve {@link AskVersion}. */
     public static final int FIRST = 1;
 
@@ -12,6 +16,10 @@ public record ProtocolVersion(int version) {
     public static final int THIRD = 3;
 
     public static final int LATEST = THIRD;
+
+    public ProtocolVersion(int version) {
+        this(version, null);
+    }
 
     /** To a witness, or to any broker, which answers for its whole cluster. */
     public record AskVersion() implements Call<ProtocolVersion> {}

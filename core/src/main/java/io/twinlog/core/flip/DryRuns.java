@@ -30,7 +30,9 @@ final class DryRuns {
                         found::add,
                         () -> found.cuts.keySet().containsAll(partitions))
                 .handle((all, someArePending) -> Done.DONE)
+                .thenCombine(found.readKeptUntil(site, link), (cut, read) -> cut)
                 .thenCombine(found.readGaps(site, link), (cut, read) -> {
+                    found.leaseEnds(site.loop.wallMillis());
                     int generation = link.generation() + 1;
                     FlipReport report =
                             Reports.of(link, order, generation, true, lossy ? found : new Findings(), Map.of());

@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.beat.KeptUntil;
+import java.util.Objects;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
@@ -34,6 +36,9 @@ final class Findings {
     @Nullable
     List<Suffix> gaps;
 
+    private @Nullable Long keptUntilMs;
+    private @Nullable Long leaseEndedMs;
+
     /** Never fails: a failover does not wait for the history. */
     CompletableFuture<Done> readGaps(Site site, Link link) {
         return site.call(Address.DRIVER, new Steps.ListGaps(link.at()), Site.QUICK)
@@ -41,6 +46,27 @@ final class Findings {
                     gaps = failure == null ? read.ranges() : null;
                     return Done.DONE;
                 });
+    }
+
+    /** Never fails, as with the gaps. */
+    CompletableFuture<Done> readKeptUntil(Site site, Link link) {
+        return site.call(Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
+                .handle((kept, failure) -> {
+                    keptUntilMs = failure == null ? kept.wallMs() : null;
+                    return Done.DONE;
+                });
+    }
+
+    /** The old writer may have acknowledged writes until this wall-clock time. */
+    void leaseEnds(long wallMs) {
+        leaseEndedMs = Math.max(wallMs, Objects.requireNonNullElse(leaseEndedMs, wallMs));
+    }
+
+    FlipReport.@Nullable LossWindow lossWindow() {
+        return leaseEndedMs == null
+                ? null
+                : new FlipReport.LossWindow(
+                        keptUntilMs == null ? null : (Long) Math.min(keptUntilMs, leaseEndedMs), leaseEndedMs);
     }
 
     void add(Steps.Cut cut) {
@@ -54,6 +80,11 @@ final class Findings {
         aborted.addAll(earlier.abortedTransactions());
         rewoundGroups.addAll(earlier.rewoundGroups());
         gaps = earlier.gaps();
+        FlipReport.LossWindow window = earlier.lossWindow();
+        if (window != null) {
+            keptUntilMs = window.fromMs();
+            leaseEndedMs = window.untilMs();
+        }
     }
 
     Set<PartitionId> uncut(Set<PartitionId> partitions) {

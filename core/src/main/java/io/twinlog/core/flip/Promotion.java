@@ -49,6 +49,7 @@ final class Promotion {
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
         if (failover) {
             found.readGaps(job.site, link);
+            found.readKeptUntil(job.site, link);
         }
         // During the lease wait, patience costs nothing.
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
@@ -89,21 +90,29 @@ final class Promotion {
      */
     private CompletableFuture<Done> outlastLeases(Order order) {
         if (order.vouched()) {
-            return job.timed("lease_wait", () -> job.sleep(LeaseRules.WAIT));
+            return job.timed("lease_wait", () -> outlast(LeaseRules.WAIT.toMillis()));
         }
         CompletableFuture<Done> own = job.call(
                         Address.CONTROLLER,
                         new LeaseCalls.AskSinceGrant(link.spec().id()),
                         Site.QUICK)
-                .thenCompose(quiet -> job.sleep(Duration.ofMillis(Math.max(0, quiet.left()))));
+                .thenCompose(quiet -> outlast(quiet.left()));
         CompletableFuture<Done> whole = job.sleep(LeaseRules.WAIT);
         CompletableFuture<Done> standbys =
-                own.exceptionallyCompose(unknown -> whole).applyToEither(whole, done -> done);
+                own.exceptionallyCompose(unknown -> whole)
+                        .applyToEither(whole, done -> done)
+                        .thenCompose(over -> whole.isDone() ? outlast(0) : completedFuture(over));
         return job.timed("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
                 .thenCompose(witness -> job.timed(
                         "lease_wait",
-                        () -> job.sleep(Duration.ofMillis(Math.max(0, witness.left())))
+                        () -> outlast(witness.left())
                                 .thenCompose(over -> standbys)));
+    }
+
+    /** @param leftMs of a grantor's last lease; negative once it has ended */
+    private CompletableFuture<Done> outlast(long leftMs) {
+        found.leaseEnds(job.site.loop.wallMillis() + leftMs);
+        return job.sleep(Duration.ofMillis(Math.max(0, leftMs)));
     }
 
     private String awaited(Order order) {
@@ -164,7 +173,7 @@ final class Promotion {
                         move,
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
-                                .report(report.withPhases(phases), slices)
+                                .report(report.withTimes(phases, found.lossWindow()), slices)
                                 .attachments())));
     }
 }

@@ -38,7 +38,8 @@ final class Reports {
                 List.copyOf(found.rewoundGroups),
                 phaseMs,
                 order.kind() == FlipReport.Kind.FAILOVER ? found.gaps : List.of(),
-                List.copyOf(found.lostCommits));
+                List.copyOf(found.lostCommits),
+                found.lossWindow());
     }
 
     static FlipReport withoutLists(FlipReport report) {
@@ -56,7 +57,8 @@ final class Reports {
                 List.of(),
                 report.phaseMs(),
                 null,
-                List.of());
+                List.of(),
+                report.lossWindow());
     }
 
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
@@ -89,6 +91,7 @@ final class Reports {
                 report.rewoundGroups(),
                 report.phaseMs(),
                 report.gaps(),
-                report.lostCommits());
+                report.lostCommits(),
+                report.lossWindow());
     }
 }

@@ -46,6 +46,7 @@ public final class GroupLedger<R> {
     private final Set<Long> overflowedProducers = new HashSet<>();
     private int heldBackCount;
     private Set<String> changed = new HashSet<>();
+    private Set<String> withheld = Set.of();
     private boolean overflowed;
 
     public void commit(String group, Slot slot, Commit commit, long logOffset) {
@@ -68,6 +69,11 @@ public final class GroupLedger<R> {
                 decided.add(new Decided(producerId, marker, written));
             }
         }
+    }
+
+    /** Names the groups that have commits which do not count yet. Their members have read further than is kept. */
+    void withheld(Set<String> groups) {
+        withheld = groups;
     }
 
     /** Deletes an offset, and with it those that transactions wrote before. */
@@ -164,7 +170,7 @@ public final class GroupLedger<R> {
 
     /** Copies of the named groups, which later records do not change. A group that the writer lacks is empty. */
     public Map<String, WriterGroup<R>> copy(Set<String> names) {
-        Set<String> inTransaction = new HashSet<>();
+        Set<String> inTransaction = new HashSet<>(withheld);
         open.values().forEach(written -> written.keySet().forEach(key -> inTransaction.add(key.group())));
         waiting().forEach(each -> each.offsets().keySet().forEach(key -> inTransaction.add(key.group())));
         Map<String, WriterGroup<R>> groups = new HashMap<>();

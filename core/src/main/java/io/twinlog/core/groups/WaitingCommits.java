@@ -1,5 +1,6 @@
 package io.twinlog.core.groups;
 
+import java.util.stream.Collectors;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,5 +52,6 @@ public final class WaitingCommits {
             }
         });
         waiting.values().removeIf(List::isEmpty);
+        ledger.withheld(waiting.keySet().stream().map(Key::group).collect(Collectors.toSet()));
     }
 }

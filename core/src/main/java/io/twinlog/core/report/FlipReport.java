@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param phaseMs how long each phase took, in order
  * @param gaps in a failover, what the old writer had deleted before it was copied; null if that is not known
  * @param lostCommits in a rejoin, the transactional IDs that the new writer told that a lost transaction had committed
+ * @param lossWindow of a failover; null in other reports, and in those of release 0.2
  */
 public record FlipReport(
         String link,
@@ -31,13 +32,14 @@ public record FlipReport(
         List<String> rewoundGroups,
         Map<String, Long> phaseMs,
         @Nullable List<Suffix> gaps,
-        List<String> lostCommits) {
+        List<String> lostCommits,
+        @Nullable LossWindow lossWindow) {
 
     public FlipReport {
         lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
     }
 
-    public FlipReport withPhases(Map<String, Long> timed) {
+    public FlipReport withTimes(Map<String, Long> timed, @Nullable LossWindow window) {
         return new FlipReport(
                 link,
                 kind,
@@ -52,8 +54,17 @@ public record FlipReport(
                 rewoundGroups,
                 timed,
                 gaps,
-                lostCommits);
+                lostCommits,
+                window);
     }
+
+    /**
+     * Every acknowledged write that a failover lost was acknowledged in this span of the standby's wall clock.
+     *
+     * @param fromMs null if that is not known
+     * @param untilMs when the old writer's last lease ended
+     */
+    public record LossWindow(@Nullable Long fromMs, long untilMs) {}
 
     public enum Kind {
         SWITCHOVER,

@@ -1,5 +1,6 @@
 package io.twinlog.core.report;
 
+import java.util.Objects;
 import io.twinlog.core.link.Phase;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One cluster's view of a link. A figure that is unknown is null, never zero.
  *
+ * @param takesWrites whether this cluster does, which needs a lease; null from release 0.2
+ * @param lossMs a failover now would lose at most this span of acknowledged writes
+ * @param releases the release of Twinlog by node, such as "broker 101", "peer broker 201" or "witness"
  * @param lags every partition, the worst first
  * @param figures further measures by name, such as recovery_point_age_ms and records_at_risk
  */
@@ -22,10 +26,25 @@ public record LinkStatus(
         boolean paused,
         @Nullable String peerRole,
         @Nullable String activity,
+        @Nullable Boolean takesWrites,
+        @Nullable Long lossMs,
         @Nullable Long lagRecords,
         int topics,
         int partitions,
         List<PartitionLag> lags,
         Map<String, Long> figures,
         List<SyncHealth> syncs,
-        List<Problem> problems) {}
+        List<Problem> problems,
+        Map<String, String> releases) {
+    public LinkStatus {
+        releases = Objects.requireNonNullElse(releases, Map.of());
+    }
+
+    public boolean writes() {
+        return takesWrites == null ? phase.takesWrites() : takesWrites;
+    }
+
+    public boolean has(String problemCode) {
+        return problems.stream().anyMatch(problem -> problem.code().equals(problemCode));
+    }
+}

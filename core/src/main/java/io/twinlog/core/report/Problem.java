@@ -1,9 +1,19 @@
 package io.twinlog.core.report;
 
+import java.util.Comparator;
+
 /**
  * Something that an operator should know.
  *
  * @param code a stable word for monitors
  * @param blocking whether it makes {@code check} fail
  */
-public record Problem(String code, boolean blocking, String text, String remedy) {}
+public record Problem(String code, boolean blocking, String text, String remedy) {
+    public static final String NO_WRITER = "no-writer";
+    public static final String LINE_CUT = "line-cut";
+
+    /** Who takes writes comes first, and then what blocks a failover. */
+    public static final Comparator<Problem> WORST_FIRST = Comparator.comparing(
+                    (Problem problem) -> !problem.code().equals(NO_WRITER) && !problem.code().equals(LINE_CUT))
+            .thenComparing(problem -> !problem.blocking());
+}

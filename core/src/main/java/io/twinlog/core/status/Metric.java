@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The metrics of a link, each an MBean {@code twinlog:type=TYPE,name=NAME,link=LINK}. An unknown value is NaN. */
 public enum Metric {
-    WRITER("Writer", status -> flag(status.phase().takesWrites())),
+    WRITER("Writer", status -> flag(status.writes())),
     STANDBY("Standby", status -> flag(!status.phase().writerSide())),
     GENERATION("Generation", LinkStatus::generation),
     PROMOTABLE("Promotable", status -> flag(status.promotable())),
     PAUSED("Paused", status -> flag(status.paused())),
     PARTITIONS("PartitionCount", LinkStatus::partitions),
+    LOSS_MS("LossMs", LinkStatus::lossMs),
+    OFFSETS_AGE_MS("SafeOffsetsAgeMs", status -> status.figures().get("safe_offsets_age_ms")),
     LAG_RECORDS("LagRecords", LinkStatus::lagRecords),
     MAX_LAG_MS("MaxLagMs", Metric::maxLagMs),
     UNKNOWN_LAGS(

@@ -1,5 +1,9 @@
 package io.twinlog.core.status;
 
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Optional;
+import java.util.Map;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
@@ -18,6 +22,8 @@ public final class Statuses {
     /** A sync that has been failing for this long is no longer a hiccup. */
     static final long STALLED_MS = 30_000;
 
+    private static final String UPGRADE = "upgrade-unfinished";
+
     private Statuses() {}
 
     /** @param peer what the other cluster's brokers found; null if it does not answer */
@@ -26,13 +32,24 @@ public final class Statuses {
             Steps.ProtocolView protocol,
             List<LocalCluster.Topic> topics,
             Findings local,
-            @Nullable Findings peer) {
+            @Nullable Findings peer,
+            Map<String, String> releases) {
         Link link = protocol.link();
         LinkState peerState = protocol.peer();
         boolean writerSide = link.phase().writerSide();
         Findings found =
                 (peer == null ? local : local.withPeer(peer, writerSide ? "standby" : "writer")).covering(topics);
-        List<Problem> problems = new ArrayList<>(protocol.problems());
+        Writers writers = new Writers(protocol, found.figures());
+        List<Problem> problems = new ArrayList<>();
+        writers.problem().ifPresent(problems::add);
+        protocol.problems().stream().map(writers::advised).forEach(problems::add);
+        if (topics.isEmpty() && !link.spec().topics().include().contains(".*")) {
+            problems.add(new Problem(
+                    "no-topics",
+                    true,
+                    "The link covers no topic, so a failover would keep nothing.",
+                    "Correct its patterns with 'twinlog link alter --topics', or create the topics."));
+        }
         if (link.spec().paused()) {
             problems.add(new Problem(
                     "paused",
@@ -48,7 +65,10 @@ public final class Statuses {
                     .map(Statuses::stalled)
                     .forEach(problems::add);
         }
-        problems.sort(Comparator.comparing(problem -> !problem.blocking()));
+        if (problems.stream().noneMatch(problem -> problem.code().equals(UPGRADE))) {
+            mixed(releases).ifPresent(problems::add);
+        }
+        problems.sort(Problem.WORST_FIRST);
         boolean measured = peerState != null
                 && (link.phase().mirrors()
                         || (peer != null && writerSide && peerState.phase().mirrors()));
@@ -63,13 +83,28 @@ public final class Statuses {
                 link.spec().paused(),
                 peerState == null ? null : peerState.phase().role(),
                 protocol.activity(),
+                writers.writesHere(),
+                writers.lossMs(),
                 measured ? found.lagRecords() : null,
                 topics.size(),
                 topics.stream().mapToInt(LocalCluster.Topic::partitions).sum(),
                 found.lags(),
                 found.figures(),
                 Stream.concat(protocol.syncs().stream(), found.syncs().stream()).toList(),
-                problems);
+                problems,
+                releases);
+    }
+
+    /** Releases that speak one protocol differ only here. */
+    private static Optional<Problem> mixed(Map<String, String> releases) {
+        Set<String> distinct = new TreeSet<>(releases.values());
+        return distinct.size() < 2
+                ? Optional.empty()
+                : Optional.of(new Problem(
+                        UPGRADE,
+                        false,
+                        "The nodes run different releases of Twinlog: " + String.join(", ", distinct) + ".",
+                        "Restart each with the latest. 'twinlog status --json' lists them."));
     }
 
     private static boolean isStalled(SyncHealth sync) {

@@ -83,7 +83,7 @@ class StatusesTest {
         LinkState peerState = peerPhase == null ? null : new LinkState(1, peerPhase, 1);
         var protocol = new Steps.ProtocolView(
                 Fixtures.link(Fixtures.everything(), phase), true, peerState, List.of(), List.of(), null);
-        return Statuses.of("here", protocol, TOPICS, local, peer);
+        return Statuses.of("here", protocol, TOPICS, local, peer, Map.of());
     }
 
     private static PartitionLag lag(int partition, long records) {
