@@ -66,7 +66,7 @@ final class FlipTimes {
     /** A promotion's report is stored as the link opens, so it lacks the time of that. */
     FlipReport complete(FlipReport stored) {
         return stored.kind() != FlipReport.Kind.REJOIN && stored.generation() == openedGeneration
-                ? stored.withPhases(openedMs)
+                ? stored.withTimes(openedMs, stored.lossWindow())
                 : stored;
     }
 }

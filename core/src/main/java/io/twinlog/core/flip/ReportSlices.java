@@ -67,7 +67,7 @@ record ReportSlices(FlipReport.Kind kind, int generation, List<String> names) {
                                 .attachment(link.name(), name, String.class)
                                 .orElseThrow(() -> new Site.Overtaken(link.name())))
                         .collect(Collectors.joining()))
-                .map(json -> Json.read(json, FlipReport.class).withPhases(stored.phaseMs()))
+                .map(json -> Json.read(json, FlipReport.class).withTimes(stored.phaseMs(), stored.lossWindow()))
                 .orElse(stored);
     }
 }
