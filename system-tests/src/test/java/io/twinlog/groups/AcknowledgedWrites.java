@@ -18,9 +18,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Plain writes that a group's commits follow, and transactions, on one cluster. It notes when each was acknowledged. */
 final class AcknowledgedWrites {
-    static final List<String> TOPICS = List.of("plain", "ledger");
+    static final List<String> TOPICS = List.of("input", "plain", "ledger");
     static final int PARTITIONS = 3;
-    static final TopicPartition INPUT = new TopicPartition("plain", 0);
+    static final TopicPartition INPUT = new TopicPartition("input", 0);
 
     private static final String BULK = "x".repeat(50_000);
     private static final long PAUSE_MS = 10;

@@ -76,7 +76,7 @@ class CausesIT {
             assertThat(status.path("takes_writes").asBoolean()).isTrue();
             assertThat(status.path("loss_ms").asLong(-1)).isBetween(0L, 2000L);
             assertThat(status.path("lags").findValuesAsText("kept_ms")).containsExactly("0", "0", "0");
-            assertThat(status.path("problems")).isEmpty();
+            assertThat(status.path("problems").findValuesAsText("code")).isSubsetOf("direct-producers");
         });
         JsonNode releases = status(WEST).path("releases");
         assertThat(releases.fieldNames())

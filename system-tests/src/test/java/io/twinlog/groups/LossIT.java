@@ -33,6 +33,8 @@ class LossIT {
                             .map(name -> new NewTopic(name, AcknowledgedWrites.PARTITIONS, (short) 1))
                             .toList())
                     .all());
+            // Longer than any commit, so that no clamp to the cut hides one that came too early.
+            Clients.direct(sandbox, Sandbox.EAST).produce(AcknowledgedWrites.INPUT, 2000);
             soon().until(() -> {
                 JsonNode status = sandbox.twinlog(Sandbox.WEST, "status");
                 return status.path("topics").asInt() == AcknowledgedWrites.TOPICS.size()

@@ -1,5 +1,6 @@
 package io.twinlog.transactions;
 
+import java.util.function.Consumer;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
@@ -45,7 +46,12 @@ final class Reader implements AutoCloseable {
     }
 
     void poll() {
+        poll(name -> {});
+    }
+
+    void poll(Consumer<String> onTransfer) {
         for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(50))) {
+            onTransfer.accept(record.key());
             legs.merge(record.key(), 1, Integer::sum);
             ends.put(new TopicPartition(record.topic(), record.partition()), record.offset() + 1);
         }

@@ -29,6 +29,7 @@ final class BeatHealth {
     /** Longer than a broker's crash stalls its partitions. */
     private static final Duration STALLED = Duration.ofSeconds(10);
 
+    private static final Duration RECENT = Duration.ofSeconds(3);
     private static final Duration ONE_EVENT = Duration.ofHours(1);
 
     private BeatHealth() {}
@@ -57,15 +58,16 @@ final class BeatHealth {
         if (progress.offsetsAgeMs() != null) {
             report.figures().put("safe_offsets_age_ms", progress.offsetsAgeMs());
         }
-        // Counted up to the latest beat: what a dead writer left behind is the loss, and no reason to stay with it.
+        // What a dead writer left behind is the loss, and no reason to stay with it.
+        boolean writerAnswers = progress.beatAgeMs() != null && progress.beatAgeMs() < RECENT.toMillis();
         Set<PartitionId> stalled = beats.holdingUp(STALLED);
         if (!stalled.isEmpty() && link.phase() == Phase.FOLLOWING) {
             report.problems()
                     .add(new Problem(
                             "partition-stalled",
-                            true,
-                            "A failover would lose " + progress.waitMs() / 1000 + " s of " + points.describe(stalled)
-                                    + ". Every group's offsets, and deletions, wait behind that.",
+                            writerAnswers,
+                            "The standby is over " + STALLED.toSeconds() + " s behind in " + points.describe(stalled)
+                                    + ". Every group's offsets, and deletions, wait for that.",
                             "Repair that partition's mirroring or its leader on the writer, or let it catch up."));
         }
     }

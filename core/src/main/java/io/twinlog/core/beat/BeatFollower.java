@@ -75,12 +75,11 @@ public final class BeatFollower {
     /**
      * @param beatAgeMs of the latest complete beat; null if there was none
      * @param offsetsAgeMs a failover keeps the offset commits that are older; null if not known
-     * @param waitMs for how long offsets and log starts have to wait now
      */
     public record Progress(
             @Nullable Long beatAgeMs,
             @Nullable Long offsetsAgeMs,
-            long waitMs,
+           
             @Nullable String lastError) {}
 
     private final Standby standby;
@@ -179,7 +178,6 @@ public final class BeatFollower {
                 : new Progress(
                         beat < 0 ? null : millisSince(beat, now()),
                         offsets < 0 ? null : millisSince(offsets, now()),
-                        millisSince(causes.protectedUntil(commitsUntil()), now()),
                         lastError);
     }
 

@@ -1,7 +1,15 @@
 package io.twinlog.core.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.twinlog.core.store.Json;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.beat.KeptUntil;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.LinkState;
@@ -77,6 +85,72 @@ class StatusesTest {
     void timesMergeToTheHighestAndCountsToTheSum() {
         Findings one = new Findings(List.of(), Map.of("age_ms", 5L, "records", 5L), List.of(), List.of());
         assertThat(Findings.merge(List.of(one, one)).figures()).isEqualTo(Map.of("age_ms", 5L, "records", 10L));
+    }
+
+    @Test
+    void aCutLineBlocksAFailoverAndItsLossGrows() {
+        LinkStatus status = behindSilentWriter(300L, 0L);
+
+        assertThat(status.problems().get(0).code()).isEqualTo(Problem.LINE_CUT);
+        assertThat(status.problems().get(0).blocking()).isTrue();
+        assertThat(status.problems()).noneMatch(problem -> problem.remedy().contains("twinlog failover"));
+        assertThat(status.lossMs()).isEqualTo(60_000);
+    }
+
+    @Test
+    void aDeadWritersLossEndsWithItsLease() {
+        LinkStatus status = behindSilentWriter(59_000L, 55_000L);
+
+        assertThat(status.problems().get(0).code()).isEqualTo(Problem.NO_WRITER);
+        assertThat(status.problems()).noneMatch(Problem::blocking);
+        assertThat(status.lossMs()).isEqualTo(5_000);
+    }
+
+    @Test
+    void withoutTheWitnessNoFailoverIsAdvised() {
+        assertThat(behindSilentWriter(null, null).problems())
+                .singleElement()
+                .satisfies(problem -> assertThat(problem.remedy()).contains("may still be taking writes"));
+    }
+
+    @Test
+    void aClusterWithoutALeaseIsNotTheWriter() {
+        LinkStatus status = status(Phase.WRITING, null, figure(Writers.LEASED_BROKERS, 0), null);
+
+        assertThat(status.problems().get(0).code()).isEqualTo(Problem.NO_WRITER);
+        assertThat(Metric.sample(status).get(Metric.WRITER.series("main", ""))).isZero();
+    }
+
+    @Test
+    void aLinkWhosePatternsMatchNothingIsNotReadyAndMixedReleasesShow() {
+        LinkSpec all = Fixtures.everything();
+        ObjectNode misspelt = Json.TEXT.valueToTree(all);
+        misspelt.putPOJO("topics", new NameFilter(List.of("payments,debits"), List.of()));
+        Link link = Fixtures.link(Json.read(Json.write(misspelt), LinkSpec.class), Phase.FOLLOWING);
+        var protocol = new Steps.ProtocolView(link, true, new LinkState(1, Phase.WRITING, 1), List.of(), List.of(), null);
+
+        assertThat(Statuses.of("here", protocol, List.of(), NOTHING, NOTHING, Map.of("a", "0.3.0", "b", "0.3.1"))
+                        .problems())
+                .extracting(Problem::code, Problem::blocking)
+                .containsExactly(tuple("no-topics", true), tuple("upgrade-unfinished", false));
+    }
+
+    private static LinkStatus behindSilentWriter(Long renewedMs, Long leaseEndedMs) {
+        var protocol = new Steps.ProtocolView(
+                Fixtures.link(Fixtures.everything(), Phase.FOLLOWING),
+                true,
+                null,
+                List.of(),
+                List.of(new Problem("peer-silent", false, "It is silent.", "Run 'twinlog failover'.")),
+                null,
+                renewedMs,
+                renewedMs,
+                leaseEndedMs);
+        return Statuses.of("here", protocol, TOPICS, figure(KeptUntil.FIGURE, 60_000), null, Map.of());
+    }
+
+    private static Findings figure(String name, long value) {
+        return new Findings(List.of(), Map.of(name, value), List.of(), List.of());
     }
 
     private static LinkStatus status(Phase phase, Phase peerPhase, Findings local, Findings peer) {
