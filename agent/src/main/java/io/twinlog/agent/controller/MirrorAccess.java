@@ -1,118 +1,149 @@
 package io.twinlog.agent.controller;
 
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.Done;
+import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.Stamp;
+import io.twinlog.core.permissions.Update;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import org.apache.kafka.clients.admin.AlterConfigOp;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
-import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
-import org.apache.kafka.common.requests.ApiError;
-import org.apache.kafka.controller.Controller;
-import org.apache.kafka.controller.TwinlogQuorum;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
+import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.controller.TwinlogPermissions;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 
-/** Applies the writer's ACLs, quotas and credentials, through Kafka's own operations wherever one exists. */
+/**
+ * Applies the other cluster's permissions in one batch with their notes, under Kafka's own checks. Each operation
+ * answers with Kafka's reason for what it declined.
+ */
 final class MirrorAccess {
     private final MetadataLog log;
-    private final Controller controller;
+    private final TwinlogPermissions kafka;
 
-    MirrorAccess(MetadataLog log) {
+    MirrorAccess(MetadataLog log, TwinlogPermissions kafka) {
         this.log = log;
-        this.controller = log.quorum().controller();
+        this.kafka = kafka;
     }
 
-    CompletableFuture<ControllerCalls.Applied> apply(ControllerCalls.MirrorAccess call) {
-        Map<String, String> refused = new ConcurrentHashMap<>();
-        return log.write("MirrorAccess", batch -> putCredentials(call, batch))
-                .thenCompose(written -> {
-                    List<CompletableFuture<?>> steps = new ArrayList<>();
-                    steps.add(putAcls(only(AccessEntry.Kind.ACL, call.put()), refused));
-                    steps.add(controller.deleteAcls(
-                            TwinlogQuorum.context(),
-                            only(AccessEntry.Kind.ACL, call.remove()).stream()
-                                    .map(entry ->
-                                            AccessCodec.acl(entry).toBinding().toFilter())
-                                    .toList()));
-                    // Kafka takes one change of an entity, or of a user, at a time.
-                    only(AccessEntry.Kind.QUOTA, call.put())
-                            .forEach(entry -> steps.add(alterQuota(entry, false, refused)));
-                    only(AccessEntry.Kind.QUOTA, call.remove())
-                            .forEach(entry -> steps.add(alterQuota(entry, true, refused)));
-                    only(AccessEntry.Kind.SCRAM, call.remove()).forEach(entry -> steps.add(removeCredential(entry)));
-                    steps.add(alterGroups(call, refused));
-                    return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new));
-                })
-                .thenCompose(done -> log.write("Barrier", batch -> refused))
-                .thenApply(written -> new ControllerCalls.Applied(written.offset(), written.answer()));
+    Map<String, String> merge(ControllerCalls.MergePermissions call, Batch batch) {
+        return log.links().isEmpty()
+                ? Map.of()
+                : apply(
+                        call.updates().stream()
+                                .filter(update -> stampOf(update.next()).changed().equals(update.expected()))
+                                .toList(),
+                        batch);
     }
 
-    /** Kafka's operation needs the salted password, which the writer does not keep. */
-    private Done putCredentials(ControllerCalls.MirrorAccess call, Batch batch) {
+    /** From a writer that keeps no stamps, so ours would no longer describe what it changes. */
+    Map<String, String> copy(ControllerCalls.MirrorAccess call, Batch batch) {
         log.mirroringAt(call.link());
-        only(AccessEntry.Kind.SCRAM, call.put()).forEach(entry -> batch.add(AccessCodec.credential(entry)));
-        return Done.DONE;
+        return apply(
+                Stream.concat(
+                                call.remove().stream()
+                                        .map(entry -> Permission.of(entry, Stamp.NONE).with(null, Stamp.NONE)),
+                                call.put().stream().map(entry -> Permission.of(entry, Stamp.NONE)))
+                        .map(next -> new Update(Map.of(), next, true))
+                        .toList(),
+                batch);
     }
 
-    private CompletableFuture<?> removeCredential(AccessEntry entry) {
-        var deletion = new ScramCredentialDeletion()
-                .setName(entry.key().get(0))
-                .setMechanism(AccessCodec.mechanism(entry).type());
-        return controller.alterUserScramCredentials(
-                TwinlogQuorum.context(), new AlterUserScramCredentialsRequestData().setDeletions(List.of(deletion)));
+    Map<String, String> forget(ControllerCalls.ForgetPermissions call, Batch batch) {
+        if (log.links().isEmpty()) {
+            call.fingerprints().forEach(fingerprint -> batch.add(PermissionNotes.removal(fingerprint)));
+        }
+        return Map.of();
     }
 
-    private CompletableFuture<?> putAcls(List<AccessEntry> acls, Map<String, String> refused) {
-        return controller
-                .createAcls(
-                        TwinlogQuorum.context(),
-                        acls.stream()
-                                .map(entry -> AccessCodec.acl(entry).toBinding())
-                                .toList())
-                .thenAccept(results -> {
-                    for (int i = 0; i < acls.size(); i++) {
-                        String acl = acls.get(i).toString();
-                        results.get(i).exception().ifPresent(e -> refused.put(acl, Futures.message(e)));
-                    }
-                });
+    private Stamp stampOf(Permission permission) {
+        return PermissionNotes.stamp(kafka, permission.entry().fingerprint());
     }
 
-    private CompletableFuture<?> alterQuota(AccessEntry entry, boolean remove, Map<String, String> refused) {
-        return controller
-                .alterClientQuotas(TwinlogQuorum.context(), List.of(AccessCodec.quota(entry, remove)), false)
-                .thenAccept(results -> results.values().stream()
-                        .filter(ApiError::isFailure)
-                        .forEach(error -> refused.put(entry.toString(), error.messageWithFallback())));
+    private Map<String, String> apply(List<Update> updates, Batch batch) {
+        Map<StandardAcl, Uuid> aclIds = new HashMap<>();
+        if (updates.stream().anyMatch(update -> update.alters() && !update.next().exists())) {
+            kafka.acls().forEach((id, acl) -> aclIds.put(acl, id));
+        }
+        Map<String, String> refused = new TreeMap<>();
+        for (List<Update> step : steps(updates)) {
+            try {
+                List<ApiMessageAndVersion> records = new ArrayList<>();
+                step.stream()
+                        .map(Update::next)
+                        .filter(next -> !next.stamp().equals(stampOf(next)))
+                        .forEach(next -> records.add(PermissionNotes.note(next)));
+                if (step.get(0).alters()) {
+                    records.addAll(plan(step.stream().map(Update::next).toList(), aclIds));
+                }
+                batch.addAll(records);
+            } catch (ApiException e) {
+                step.forEach(update -> refused.put(update.next().toString(), Futures.message(e)));
+            }
+        }
+        return refused;
     }
 
     /** A group's settings change together, since Kafka checks them against each other. */
-    private CompletableFuture<?> alterGroups(ControllerCalls.MirrorAccess call, Map<String, String> refused) {
-        Map<ConfigResource, Map<String, Map.Entry<AlterConfigOp.OpType, String>>> changes = new HashMap<>();
-        BiConsumer<AccessEntry, AlterConfigOp.OpType> change = (entry, operation) -> changes.computeIfAbsent(
-                        new ConfigResource(
-                                ConfigResource.Type.GROUP, entry.key().get(0)),
-                        group -> new HashMap<>())
-                .put(entry.key().get(1), Map.entry(operation, entry.value()));
-        only(AccessEntry.Kind.GROUP_SETTING, call.put())
-                .forEach(entry -> change.accept(entry, AlterConfigOp.OpType.SET));
-        only(AccessEntry.Kind.GROUP_SETTING, call.remove())
-                .forEach(entry -> change.accept(entry, AlterConfigOp.OpType.DELETE));
-        return controller
-                .incrementalAlterConfigs(TwinlogQuorum.context(), changes, false, false)
-                .thenAccept(results -> results.forEach((group, error) -> {
-                    if (error.isFailure()) {
-                        refused.put("the settings of group " + group.name(), error.messageWithFallback());
-                    }
-                }));
+    private static List<List<Update>> steps(List<Update> updates) {
+        Map<Object, List<Update>> steps = new LinkedHashMap<>();
+        for (Update update : updates) {
+            Permission next = update.next();
+            boolean together = update.alters() && next.kind() == AccessEntry.Kind.GROUP_SETTING;
+            steps.computeIfAbsent(together ? next.key().get(0) : update, key -> new ArrayList<>())
+                    .add(update);
+        }
+        return List.copyOf(steps.values());
     }
 
-    private static List<AccessEntry> only(AccessEntry.Kind kind, List<AccessEntry> entries) {
-        return entries.stream().filter(entry -> entry.kind() == kind).toList();
+    private List<ApiMessageAndVersion> plan(List<Permission> step, Map<StandardAcl, Uuid> aclIds) {
+        Permission next = step.get(0);
+        AccessEntry entry = next.entry();
+        return switch (next.kind()) {
+            case ACL -> {
+                StandardAcl acl = AccessCodec.acl(entry);
+                if (next.exists()) {
+                    yield kafka.planAcl(acl.toBinding());
+                }
+                Uuid id = aclIds.remove(acl);
+                yield id == null ? List.of() : only(new RemoveAccessControlEntryRecord().setId(id));
+            }
+            case QUOTA -> kafka.planQuota(AccessCodec.quota(entry, !next.exists()));
+            // Kafka's operation needs the salted password, which the other cluster does not keep.
+            case SCRAM -> next.exists() ? only(AccessCodec.credential(entry)) : planRemoval(entry);
+            case GROUP_SETTING -> planSettings(step);
+        };
+    }
+
+    private List<ApiMessageAndVersion> planRemoval(AccessEntry credential) {
+        String user = credential.key().get(0);
+        ScramMechanism mechanism = AccessCodec.mechanism(credential);
+        return kafka.hasCredential(user, mechanism)
+                ? only(new RemoveUserScramCredentialRecord().setName(user).setMechanism(mechanism.type()))
+                : List.of();
+    }
+
+    private List<ApiMessageAndVersion> planSettings(List<Permission> settings) {
+        Map<String, Map.Entry<OpType, String>> changes = new HashMap<>();
+        settings.forEach(setting -> changes.put(
+                setting.key().get(1),
+                Map.entry(setting.exists() ? OpType.SET : OpType.DELETE, setting.entry().value())));
+        String group = settings.get(0).key().get(0);
+        return log.quorum().planSettings(new ConfigResource(ConfigResource.Type.GROUP, group), changes);
+    }
+
+    private static List<ApiMessageAndVersion> only(ApiMessage record) {
+        return List.of(new ApiMessageAndVersion(record, (short) 0));
     }
 }

@@ -1,11 +1,13 @@
 package io.twinlog.core.sync;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
  * One ACL, one quota of one client, one SCRAM credential, or one setting of one group.
  *
- * @param key the fields that identify it
+ * @param key the fields that identify it; of an ACL: principal, permission, operation, resource type, pattern type,
+ *     name and host
  * @param value what it is set to; a secret for a credential
  * @param imported whether the cluster that lists it got it from the other one, through a link in the other direction
  */
@@ -20,6 +22,36 @@ public record AccessEntry(Kind kind, List<String> key, String value, boolean imp
     /** Stands for the entry in Twinlog's own state. The value has no part in it. */
     public String fingerprint() {
         return Digest.of(kind + "\0" + String.join("\0", key)).substring(0, 20);
+    }
+
+    /** Whether this is an ACL that denies. */
+    public boolean denies() {
+        return kind == Kind.ACL && key.get(1).equals("DENY");
+    }
+
+    /** What each name that an ACL applies to starts with; null if it applies to one name, or is no ACL. */
+    public @Nullable String prefix() {
+        if (kind != Kind.ACL) {
+            return null;
+        }
+        if (key.get(4).equals("PREFIXED")) {
+            return key.get(5);
+        }
+        return key.get(5).equals("*") ? "" : null;
+    }
+
+    /** Whether this is an ACL on many topics or groups, which may reach beyond a link. */
+    public boolean spans() {
+        return prefix() != null && List.of("TOPIC", "GROUP").contains(key.get(3));
+    }
+
+    /** The principal of an ACL that makes it a broker, or the login of the other cluster's brokers. */
+    public @Nullable String admittedNode() {
+        return kind == Kind.ACL
+                        && key.subList(1, 4).equals(List.of("ALLOW", "CLUSTER_ACTION", "CLUSTER"))
+                        && !key.get(0).equals("User:*")
+                ? key.get(0)
+                : null;
     }
 
     public AccessEntry asImported() {

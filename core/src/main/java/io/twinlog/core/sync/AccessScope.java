@@ -1,9 +1,14 @@
 package io.twinlog.core.sync;
 
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 
 /**
  * Whose permissions cross a link, and for what.
@@ -12,9 +17,43 @@ import java.util.Set;
  */
 public record AccessScope(LinkSpec link, Set<String> superUsers) {
     private static final String USER = "User:";
+    private static final Pattern OPEN_ENDED = Pattern.compile("([\\w-]|\\\\?\\.)*\\.\\*");
+
+    public boolean covers(AccessEntry entry) {
+        List<String> key = entry.key();
+        return switch (entry.kind()) {
+            case ACL -> coversAcl(entry);
+            case SCRAM -> coversUser(key.get(0));
+            case GROUP_SETTING -> link.coversGroup(key.get(0));
+            case QUOTA -> {
+                // After the quota's name come pairs of a type and either "default" or "=NAME".
+                int user = key.indexOf("user");
+                boolean named = user > 0 && key.get(user + 1).startsWith("=");
+                yield !key.contains("ip") && coversUser(named ? key.get(user + 1).substring(1) : "*");
+            }
+        };
+    }
+
+    /** A denial crosses whoever it names, since a grant to everyone may. Rights over the cluster itself stay. */
+    private boolean coversAcl(AccessEntry acl) {
+        String principal = acl.key().get(0);
+        String name = acl.key().get(5);
+        String prefix = acl.prefix();
+        return (acl.denies() ? !superUsers.contains(principal) : coversPrincipal(principal))
+                && switch (acl.key().get(3)) {
+                    case "TOPIC" ->
+                        prefix == null
+                                ? link.coversTopic(name)
+                                : !Internal.isTwinlogs(prefix) && reaches(link.topics(), prefix);
+                    case "GROUP" -> prefix == null ? link.coversGroup(name) : reaches(link.groups(), prefix);
+                    case "TRANSACTIONAL_ID" -> true;
+                    case "CLUSTER" -> acl.key().get(2).equals("IDEMPOTENT_WRITE");
+                    default -> false;
+                };
+    }
 
     /** A pattern may name a user with or without its type. */
-    public boolean coversPrincipal(String principal) {
+    private boolean coversPrincipal(String principal) {
         String name = principal.startsWith(USER) ? principal.substring(USER.length()) : principal;
         NameFilter included = new NameFilter(link.principals().include(), List.of());
         NameFilter excluded = new NameFilter(link.principals().exclude(), List.of());
@@ -28,11 +67,31 @@ public record AccessScope(LinkSpec link, Set<String> superUsers) {
         return coversPrincipal(USER + user);
     }
 
-    /** Whether some name that starts with the prefix is likely to pass the filter. The empty prefix is the wildcard. */
+    /** False only if no name that starts with the prefix can pass the filter. The empty prefix is the wildcard. */
     public static boolean reaches(NameFilter filter, String prefix) {
-        return filter.matches(prefix + "x")
-                || filter.matches(prefix)
-                || filter.include().stream()
-                        .anyMatch(pattern -> pattern.replace("\\", "").startsWith(prefix));
+        return filter.include().stream().anyMatch(pattern -> mayMatchSome(pattern, prefix))
+                && filter.exclude().stream().noneMatch(pattern -> matchesAll(pattern, prefix));
+    }
+
+    /** RE2 cannot say whether more input might match, and Java's engine can. */
+    private static boolean mayMatchSome(String pattern, String prefix) {
+        // The two read POSIX classes and flags differently.
+        if (pattern.startsWith(".*") || pattern.contains("[:") || pattern.contains("(?")) {
+            return true;
+        }
+        try {
+            Matcher matcher = Pattern.compile(pattern).matcher(prefix);
+            return matcher.matches() || matcher.hitEnd();
+        } catch (PatternSyntaxException e) {
+            return true;
+        }
+    }
+
+    private static boolean matchesAll(String pattern, String prefix) {
+        return !pattern.matches(".*[(\\[].*|.*\\\\[^.].*")
+                && Arrays.stream(pattern.split("\\|", -1))
+                        .anyMatch(choice -> OPEN_ENDED.matcher(choice).matches()
+                                && !choice.endsWith("\\.*")
+                                && prefix.matches(choice));
     }
 }

@@ -1,0 +1,54 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Link;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Passes this broker's leases on to the controller, which dials nobody, and changes topics and permissions. */
+public final class LeasePassing implements Component {
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final Broker broker;
+    private ControllerCalls.@Nullable ClockReading reading;
+
+    public LeasePassing(Broker broker) {
+        this.broker = broker;
+    }
+
+    @Override
+    public void start() {
+        broker.threads().repeat("lease-passing", PAUSE, this::pass);
+    }
+
+    private void pass() {
+        List<Link> links = broker.links();
+        if (broker.view().protocol() < ProtocolVersion.THIRD
+                || !(broker.isDriver() || links.stream().anyMatch(link -> link.state().inOffice()))) {
+            return;
+        }
+        Set<UUID> inTheClear = links.stream()
+                .filter(link -> Agent.settings().inTheClear(link.spec().peerBootstrap()))
+                .map(link -> link.spec().id())
+                .collect(Collectors.toSet());
+        List<ControllerCalls.LeaseLeft> leases = links.stream()
+                .map(link -> new ControllerCalls.LeaseLeft(
+                        link.spec().id(),
+                        link.generation(),
+                        broker.service(Leases.class).left(link).toMillis()))
+                .toList();
+        reading = broker.network()
+                .await(Address.CONTROLLER, new ControllerCalls.PassLeases(reading, leases, inTheClear), TIMEOUT);
+    }
+}

@@ -1,0 +1,91 @@
+package io.twinlog.agent.permissions;
+
+import io.twinlog.agent.sync.LocalAccess;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.permissions.MergePlan;
+import io.twinlog.core.permissions.Permission;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Tells another cluster of the permissions that the links with it cover: all of them once, and then what has changed. */
+final class Offers {
+    private final Map<String, Sent> sent = new HashMap<>();
+
+    /**
+     * To the other cluster's driver, whatever its role.
+     *
+     * @param links the caller's links with it
+     * @param known the revision that the caller has
+     * @param inTheClear whether the answer could be overheard, and so must hold no SCRAM keys
+     */
+    record ReadPermissions(String clusterId, Set<UUID> links, @Nullable UUID known, boolean inTheClear)
+            implements Call<Offer> {}
+
+    /**
+     * @param whole whether it replaces what the caller has, instead of changing it
+     * @param changed by fingerprint
+     * @param dropped what no link covers any more
+     * @param writes the links that this cluster writes
+     * @param ledger what releases before 0.3.0 copied here; only in a whole offer
+     */
+    record Offer(
+            UUID revision,
+            boolean whole,
+            Map<String, Permission> changed,
+            Set<String> dropped,
+            Set<String> staying,
+            Set<String> writes,
+            Set<String> ledger) {}
+
+    private record Sent(UUID revision, boolean inTheClear, Map<String, Permission> permissions) {}
+
+    synchronized Offer answer(ReadPermissions call, Inventory.Snapshot local) {
+        List<Link> links = Permissions.linksWith(local.view(), call.clusterId());
+        if (links.stream().noneMatch(link -> call.links().contains(link.spec().id()))) {
+            throw new NoAnswer("the other cluster does not have the link");
+        }
+        Sent last = sent.get(call.clusterId());
+        Set<String> writes = links.stream()
+                .filter(link -> link.state().inOffice())
+                .map(Link::name)
+                .collect(Collectors.toSet());
+        if (last == null || !last.revision().equals(call.known()) || last.inTheClear() != call.inTheClear()) {
+            Set<String> ledger = LocalAccess.ledger(local.view(), links);
+            return new Offer(
+                    local.revision(), true, list(call, links, local), Set.of(), local.staying(), writes, ledger);
+        }
+        Map<String, Permission> changed = new HashMap<>();
+        Set<String> dropped = Set.of();
+        if (!last.revision().equals(local.revision())) {
+            Map<String, Permission> now = list(call, links, local);
+            now.forEach((fingerprint, permission) -> {
+                if (!permission.equals(last.permissions().get(fingerprint))) {
+                    changed.put(fingerprint, permission);
+                }
+            });
+            dropped = last.permissions().keySet().stream()
+                    .filter(fingerprint -> !now.containsKey(fingerprint))
+                    .collect(Collectors.toSet());
+        }
+        return new Offer(local.revision(), false, changed, dropped, local.staying(), writes, Set.of());
+    }
+
+    private Map<String, Permission> list(ReadPermissions call, List<Link> links, Inventory.Snapshot local) {
+        MergePlan scope = new MergePlan(links, local.staying(), Set.of(), Set.of());
+        Map<String, Permission> covered = new HashMap<>();
+        local.permissions().forEach((fingerprint, permission) -> {
+            if (!scope.covering(permission.entry()).isEmpty()) {
+                covered.put(fingerprint, call.inTheClear() ? permission.withoutSecret() : permission);
+            }
+        });
+        sent.put(call.clusterId(), new Sent(local.revision(), call.inTheClear(), covered));
+        return covered;
+    }
+}

@@ -1,0 +1,182 @@
+package io.twinlog.agent.permissions;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.sync.AccessProblems;
+import io.twinlog.agent.sync.LocalAccess;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.permissions.MergePlan;
+import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.Update;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.AccessEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one other cluster's permissions into this one's. Its methods block, and run one at a time. */
+final class PeerPermissions {
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
+    private static final int UPDATES_PER_CALL = 1_000;
+
+    /** Kafka may refuse a change for a reason that passes unseen, such as a policy's. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Broker broker;
+    private final String clusterId;
+    private final Inventory inventory;
+    private final Function<ControllerCalls.MergePermissions, ControllerCalls.Applied> controller;
+    private final ReentrantLock running = new ReentrantLock();
+    private final Map<String, Permission> theirs = new HashMap<>();
+    private final Set<String> theirLedger = new HashSet<>();
+    private @Nullable UUID received;
+    private List<Object> settled = List.of();
+    private long settledNanos;
+    private volatile @Nullable UUID merged;
+    private volatile List<Problem> problems = List.of();
+
+    PeerPermissions(
+            Broker broker,
+            String clusterId,
+            Inventory inventory,
+            Function<ControllerCalls.MergePermissions, ControllerCalls.Applied> controller) {
+        this.broker = broker;
+        this.clusterId = clusterId;
+        this.inventory = inventory;
+        this.controller = controller;
+    }
+
+    /** One round, unless one is under way. It costs one small call when neither cluster has changed. */
+    void poll() {
+        if (running.tryLock()) {
+            try {
+                merge();
+            } catch (NoAnswer | Refusal e) {
+                // The standby's sync of topics asks for the same, and reports why it fails.
+                problems = List.copyOf(problems);
+            } finally {
+                running.unlock();
+            }
+        }
+    }
+
+    /** Returns once the other cluster's permissions are in force here, as of this revision or later. */
+    void reach(UUID revision) {
+        if (revision.equals(merged)) {
+            return;
+        }
+        running.lock();
+        try {
+            if (!revision.equals(merged)) {
+                merge();
+            }
+        } finally {
+            running.unlock();
+        }
+    }
+
+    List<Problem> problems() {
+        return problems;
+    }
+
+    private void merge() {
+        Offers.Offer offer = fetch();
+        Inventory.Snapshot local = inventory.current();
+        List<Object> inputs = List.of(offer.revision(), local.revision());
+        if (!offer.whole() && inputs.equals(settled) && (problems.isEmpty() || System.nanoTime() - settledNanos < RETRY_NANOS)) {
+            return;
+        }
+        settled = List.of();
+        List<Link> links = Permissions.linksWith(local.view(), clusterId);
+        Set<String> staying = new HashSet<>(local.staying());
+        staying.addAll(offer.staying());
+        Set<String> ledger = new HashSet<>(theirLedger);
+        ledger.addAll(LocalAccess.ledger(local.view(), links));
+        MergePlan plan = new MergePlan(links, staying, offer.writes(), ledger);
+        Map<String, String> refused = apply(plan.between(local.permissions(), theirs));
+        problems = problems(plan, local, refused);
+        settled = inputs;
+        settledNanos = System.nanoTime();
+        merged = offer.revision();
+    }
+
+    private Offers.Offer fetch() {
+        List<LinkSpec> links = Permissions.linksWith(broker.view(), clusterId).stream()
+                .map(Link::spec)
+                .toList();
+        if (links.isEmpty()) {
+            throw new NoAnswer("the link is gone");
+        }
+        LinkSpec via = links.get(0);
+        var call = new Offers.ReadPermissions(
+                broker.clusterId(),
+                links.stream().map(LinkSpec::id).collect(Collectors.toSet()),
+                received,
+                Agent.settings().inTheClear(via.peerBootstrap()));
+        Offers.Offer offer = broker.network().await(Address.peer(via), call, TIMEOUT);
+        if (offer.whole()) {
+            theirs.clear();
+            theirLedger.clear();
+        }
+        theirs.putAll(offer.changed());
+        theirs.keySet().removeAll(offer.dropped());
+        theirLedger.addAll(offer.ledger());
+        received = offer.revision();
+        return offer;
+    }
+
+    /** No ACL opens anything while a denial is missing. */
+    private Map<String, String> apply(List<Update> updates) {
+        Map<String, String> refused = send(updates.stream().filter(update -> !update.widens()).toList());
+        boolean denied = refused.isEmpty();
+        refused.putAll(send(updates.stream()
+                .filter(update -> update.widens() && (denied || update.next().kind() != AccessEntry.Kind.ACL))
+                .toList()));
+        return refused;
+    }
+
+    private Map<String, String> send(List<Update> updates) {
+        Map<String, String> refused = new TreeMap<>();
+        for (int from = 0; from < updates.size(); from += UPDATES_PER_CALL) {
+            List<Update> part = updates.subList(from, Math.min(updates.size(), from + UPDATES_PER_CALL));
+            refused.putAll(controller.apply(new ControllerCalls.MergePermissions(part)).refused());
+        }
+        return refused;
+    }
+
+    private List<Problem> problems(MergePlan plan, Inventory.Snapshot local, Map<String, String> refused) {
+        List<Problem> found = new ArrayList<>();
+        if (!refused.isEmpty()) {
+            found.add(AccessProblems.refused(refused));
+        }
+        List<AccessEntry> keyless = theirs.values().stream()
+                .filter(Permission::lacksSecret)
+                .map(Permission::entry)
+                .filter(entry -> plan.covering(entry).stream().anyMatch(link -> link.phase().mirrors()))
+                .toList();
+        if (!keyless.isEmpty()) {
+            found.add(AccessProblems.keysWithheld(
+                    keyless,
+                    keyless.stream()
+                            .map(entry -> local.permissions().get(entry.fingerprint()))
+                            .anyMatch(ours -> ours == null || !ours.exists())));
+        }
+        return found;
+    }
+}

@@ -1,0 +1,151 @@
+package io.twinlog.agent.permissions;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.controller.PermissionNotes;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.AccessScope;
+import io.twinlog.core.sync.Names;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.image.MetadataDelta;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the ACLs, quotas, credentials and group settings of linked clusters alike. Each cluster's driver merges the
+ * other's into its own, whatever their roles, so a revocation crosses from wherever it was made.
+ */
+public final class Permissions implements Component {
+    private static final Duration POLL_PAUSE = Duration.ofMillis(250);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+    private static final int FORGOTTEN_PER_CALL = 5_000;
+
+    private final Broker broker;
+    private final Inventory inventory;
+    private final Offers offers = new Offers();
+    private final Map<String, PeerPermissions> peers = new ConcurrentHashMap<>();
+    private long appliedOffset = -1;
+
+    public Permissions(Broker broker) {
+        this.broker = broker;
+        inventory = new Inventory(broker);
+        broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call));
+        broker.health().register(this::report);
+    }
+
+    @Override
+    public void start() {
+        broker.threads().repeat("permissions", POLL_PAUSE, this::poll);
+    }
+
+    @Override
+    public synchronized void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        appliedOffset = view.image().offset();
+        notifyAll();
+    }
+
+    /** Names this cluster's permissions as they are; null while one of its nodes keeps no stamps. */
+    public @Nullable UUID revision() {
+        return keepsStamps() ? inventory.current().revision() : null;
+    }
+
+    public boolean keepsStamps() {
+        return broker.view().protocol() >= ProtocolVersion.THIRD;
+    }
+
+    /** Blocks until that revision of the other cluster's permissions, or a later one, is in force here. */
+    public void reach(Link link, UUID revision) {
+        peer(link.spec().peerClusterId()).reach(revision);
+    }
+
+    static List<Link> linksWith(LinkView view, String clusterId) {
+        return view.links().stream()
+                .filter(link -> link.spec().peerClusterId().equals(clusterId))
+                .toList();
+    }
+
+    private Offers.Offer offer(Offers.ReadPermissions call) {
+        if (!keepsStamps()) {
+            throw new NoAnswer("the other cluster's upgrade is unfinished");
+        }
+        return offers.answer(call, inventory.current());
+    }
+
+    private void poll() {
+        LinkView view = broker.view();
+        Set<String> others = view.links().stream()
+                .filter(link -> broker.isDriver() && keepsStamps())
+                .map(link -> link.spec().peerClusterId())
+                .collect(Collectors.toSet());
+        peers.keySet().retainAll(others);
+        others.forEach(other -> broker.threads().workers().execute(peer(other)::poll));
+        Set<String> notes = PermissionNotes.stored(view.image()).keySet();
+        if (broker.isDriver() && view.links().isEmpty() && !notes.isEmpty()) {
+            change(new ControllerCalls.ForgetPermissions(
+                    notes.stream().limit(FORGOTTEN_PER_CALL).toList()));
+        }
+    }
+
+    private PeerPermissions peer(String clusterId) {
+        return peers.computeIfAbsent(clusterId, id -> new PeerPermissions(broker, id, inventory, this::change));
+    }
+
+    /** Blocks until the controller has made a change and this broker has applied it. */
+    private ControllerCalls.Applied change(Call<ControllerCalls.Applied> call) {
+        ControllerCalls.Applied applied = broker.network().await(Address.CONTROLLER, call, CALL_TIMEOUT);
+        awaitOffset(applied.offset());
+        return applied;
+    }
+
+    private synchronized void awaitOffset(long offset) {
+        long deadline = System.nanoTime() + CALL_TIMEOUT.toNanos();
+        try {
+            while (appliedOffset < offset && deadline - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        if (appliedOffset < offset) {
+            throw new NoAnswer("broker " + broker.brokerId() + " did not apply its metadata in time");
+        }
+    }
+
+    private void report(Link link, Health.Report report) {
+        if (!broker.isDriver() || !keepsStamps()) {
+            return;
+        }
+        report.problems().addAll(peer(link.spec().peerClusterId()).problems());
+        Inventory.Snapshot local = inventory.current();
+        AccessScope scope = new AccessScope(link.spec(), local.staying());
+        List<String> pending = local.permissions().values().stream()
+                .filter(permission -> permission.stamp().pending() && scope.covers(permission.entry()))
+                .map(Permission::toString)
+                .toList();
+        if (!pending.isEmpty()) {
+            report.problems()
+                    .add(new Problem(
+                            "revocation-pending",
+                            false,
+                            "These revocations are in force on cluster " + broker.clusterId()
+                                    + " and have yet to reach the other: " + Names.some(pending) + ".",
+                            "They cross once the clusters reach each other. If that is too late, make them there too."));
+        }
+    }
+}

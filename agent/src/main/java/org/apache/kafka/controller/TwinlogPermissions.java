@@ -1,0 +1,118 @@
+package org.apache.kafka.controller;
+
+import io.twinlog.agent.broker.Private;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.apache.kafka.server.authorizer.AclCreateResult;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
+
+/** As {@link TwinlogQuorum}, for the controller's ACLs, quotas and credentials. For the controller's thread. */
+public final class TwinlogPermissions {
+    /** Kafka's limit on one batch. */
+    private static final int MAX_ATOMIC_RECORDS = 10_000;
+
+    /** Kafka 4.3's lacks the last argument. */
+    private static final Method CREATE_ACLS = Arrays.stream(AclControlManager.class.getDeclaredMethods())
+            .filter(method -> method.getName().equals("createAcls"))
+            .findFirst()
+            .orElseThrow();
+
+    private final AclControlManager acls;
+    private final ScramControlManager credentials;
+    private final ClientQuotaControlManager quotas;
+    private final FeatureControlManager features;
+    private final Map<?, ?> settings;
+    private final Map<?, ?> nodeSettings;
+
+    public TwinlogPermissions(QuorumController controller) {
+        acls = field(controller, "aclControlManager", AclControlManager.class);
+        credentials = field(controller, "scramControlManager", ScramControlManager.class);
+        quotas = field(controller, "clientQuotaControlManager", ClientQuotaControlManager.class);
+        features = field(controller, "featureControl", FeatureControlManager.class);
+        settings = field(controller.configurationControl(), "configData", Map.class);
+        nodeSettings = field(controller.configurationControl(), "staticConfig", Map.class);
+    }
+
+    private static <T> T field(Object owner, String name, Class<T> type) {
+        return type.cast(Private.run(() -> Private.field(owner.getClass(), name).get(owner)));
+    }
+
+    /** Lets a function add to the records that one of Kafka's operations plans, or refuse them. For any thread. */
+    public static Object reviewed(Object operation, UnaryOperator<List<ApiMessageAndVersion>> review) {
+        return reviewed((QuorumController.ControllerWriteOperation<?>) operation, review);
+    }
+
+    private static <T> QuorumController.ControllerWriteOperation<T> reviewed(
+            QuorumController.ControllerWriteOperation<T> operation, UnaryOperator<List<ApiMessageAndVersion>> review) {
+        return new QuorumController.ControllerWriteOperation<>() {
+            @Override
+            public ControllerResult<T> generateRecordsAndResult() throws Exception {
+                ControllerResult<T> planned = operation.generateRecordsAndResult();
+                List<ApiMessageAndVersion> records = review.apply(planned.records());
+                if (records.size() == planned.records().size()) {
+                    return planned;
+                }
+                return records.size() <= MAX_ATOMIC_RECORDS
+                        ? ControllerResult.atomicOf(records, planned.response())
+                        : ControllerResult.of(records, planned.response());
+            }
+
+            @Override
+            public void processBatchEndOffset(long offset) {
+                operation.processBatchEndOffset(offset);
+            }
+        };
+    }
+
+    public Map<Uuid, StandardAcl> acls() {
+        return acls.idToAcl();
+    }
+
+    public Map<?, ?> nodeSettings() {
+        return nodeSettings;
+    }
+
+    /** Without a copy of the resource's other settings. */
+    public @Nullable String setting(ConfigResource resource, String name) {
+        return settings.get(resource) instanceof Map<?, ?> all ? (String) all.get(name) : null;
+    }
+
+    public boolean hasCredential(String user, ScramMechanism mechanism) {
+        return credentials
+                .validateDeletion(new ScramCredentialDeletion().setName(user).setMechanism(mechanism.type()))
+                .isSuccess();
+    }
+
+    /** Empty if it exists. */
+    public List<ApiMessageAndVersion> planAcl(AclBinding acl) {
+        Object[] arguments = {List.of(acl), features.metadataVersionOrThrow()};
+        ControllerResult<?> result = (ControllerResult<?>)
+                Private.run(() -> CREATE_ACLS.invoke(acls, Arrays.copyOf(arguments, CREATE_ACLS.getParameterCount())));
+        var refusal = ((AclCreateResult) ((List<?>) result.response()).get(0)).exception();
+        if (refusal.isPresent()) {
+            throw refusal.get();
+        }
+        return result.records();
+    }
+
+    public List<ApiMessageAndVersion> planQuota(ClientQuotaAlteration change) {
+        var result = quotas.alterClientQuotas(List.of(change));
+        ApiError error = result.response().getOrDefault(change.entity(), ApiError.NONE);
+        if (error.isFailure()) {
+            throw error.exception();
+        }
+        return result.records();
+    }
+}

@@ -1,0 +1,71 @@
+package io.twinlog.core.permissions;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.AccessScope;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** What a cluster must change to agree with the other one, over all of the links between them. */
+public final class MergePlan {
+    private final List<Link> links;
+    private final Set<String> staying;
+    private final Set<String> peerWrites;
+    private final Set<String> ledger;
+
+    /**
+     * @param links by name
+     * @param staying both clusters' super users and brokers
+     * @param peerWrites the links that the other cluster writes, by its own word
+     * @param ledger the fingerprints of what a release before 0.3.0 copied
+     */
+    public MergePlan(List<Link> links, Set<String> staying, Set<String> peerWrites, Set<String> ledger) {
+        this.links = links;
+        this.staying = staying;
+        this.peerWrites = peerWrites;
+        this.ledger = ledger;
+    }
+
+    /** Takes each cluster's permissions by fingerprint. Revocations come first in the answer. */
+    public List<Update> between(Map<String, Permission> local, Map<String, Permission> peer) {
+        Set<String> fingerprints = new HashSet<>(local.keySet());
+        fingerprints.addAll(peer.keySet());
+        List<Update> updates = new ArrayList<>();
+        for (String fingerprint : fingerprints) {
+            Permission known = Objects.requireNonNull(local.getOrDefault(fingerprint, peer.get(fingerprint)));
+            Permission absent = known.with(null, Stamp.NONE);
+            Permission ours = local.getOrDefault(fingerprint, absent);
+            Permission next = merged(ours, peer.getOrDefault(fingerprint, absent), ledger.contains(fingerprint));
+            if (!next.equals(ours)) {
+                updates.add(new Update(ours.stamp().changed(), next, !Objects.equals(next.value(), ours.value())));
+            }
+        }
+        // A group's settings stay side by side, since Kafka checks them against each other.
+        updates.sort(Comparator.comparing(Update::widens)
+                .thenComparing(update -> update.next().key().get(0)));
+        return updates;
+    }
+
+    private Permission merged(Permission ours, Permission theirs, boolean ledgered) {
+        List<Boolean> mirrored = covering(ours.entry()).stream()
+                .map(link -> link.phase().mirrors() && peerWrites.contains(link.name()))
+                .toList();
+        if (mirrored.isEmpty()) {
+            Stamp stamp = ours.stamp();
+            return ours.with(ours.value(), new Stamp(stamp.changed(), stamp.imported(), false));
+        }
+        Merge.Standing writing = mirrored.contains(true) ? Merge.Standing.BOTH : Merge.Standing.WRITER;
+        return Merge.of(ours, theirs, mirrored.get(0) ? Merge.Standing.STANDBY : writing, ledgered);
+    }
+
+    public List<Link> covering(AccessEntry entry) {
+        return links.stream()
+                .filter(link -> new AccessScope(link.spec(), staying).covers(entry))
+                .toList();
+    }
+}

@@ -1,0 +1,16 @@
+package io.twinlog.core.permissions;
+
+import java.util.Map;
+
+/**
+ * One step towards the other cluster's permissions.
+ *
+ * @param expected the changes that this cluster knew of; the step is skipped if a client has made another since
+ * @param alters false if only the stamp changes
+ */
+public record Update(Map<String, Long> expected, Permission next, boolean alters) {
+    /** Whether it must not be applied while a denial is missing. */
+    public boolean widens() {
+        return alters && !next.restricts();
+    }
+}
