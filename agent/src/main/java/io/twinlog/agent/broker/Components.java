@@ -29,6 +29,7 @@ final class Components {
         // Following clients, the fence and producers.
         all.add(new Following(broker));
         all.add(new Fence(broker));
+        all.add(new io.twinlog.agent.fence.LeasePassing(broker));
         all.add(new SequenceGaps(broker));
         all.add(new LateRetries(broker.threads().loop("late-retries")));
         all.add(new Handover(broker));
@@ -47,6 +48,7 @@ final class Components {
         all.add(new io.twinlog.agent.groups.Groups(broker));
 
         // Topic sync, upgrades and status.
+        all.add(new io.twinlog.agent.permissions.Permissions(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
         all.add(new StatusService(broker));

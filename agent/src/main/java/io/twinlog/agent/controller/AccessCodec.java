@@ -1,5 +1,19 @@
 package io.twinlog.agent.controller;
 
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.ClientQuotaRecord;
+import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
+import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
+import org.apache.kafka.common.metadata.AccessControlEntryRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.common.Uuid;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Objects;
+import java.util.Collection;
+import io.twinlog.core.permissions.Stamp;
+import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.ArrayList;
@@ -31,7 +45,72 @@ public final class AccessCodec {
 
     private AccessCodec() {}
 
-    public static AccessEntry of(StandardAcl acl) {
+    /** All that a cluster has, linked or not. */
+    public static List<AccessEntry> entries(MetadataImage image) {
+        List<AccessEntry> entries = new ArrayList<>();
+        image.acls().acls().values().forEach(acl -> entries.add(of(acl)));
+        image.clientQuotas()
+                .entities()
+                .forEach((entity, quotas) -> quotas.quotas().forEach((quota, value) -> entries.add(of(entity, quota, value))));
+        image.scram()
+                .mechanisms()
+                .forEach((mechanism, users) -> users.forEach((user, credential) -> entries.add(of(user, mechanism, credential))));
+        image.configs().resourceData().forEach((resource, settings) -> {
+            if (resource.type() == ConfigResource.Type.GROUP) {
+                settings.data().forEach((setting, value) -> entries.add(of(resource.name(), setting, value)));
+            }
+        });
+        return entries;
+    }
+
+    /** Super users, and the logins of either cluster's brokers: one cluster must not set the other's passwords. */
+    public static Set<String> staying(Map<?, ?> nodeSettings, Collection<StandardAcl> acls) {
+        Set<String> principals = new TreeSet<>();
+        for (String name : Objects.toString(nodeSettings.get("super.users"), "").split(";", -1)) {
+            principals.add(name.trim());
+        }
+        acls.stream()
+                .filter(acl -> acl.resourceType() == ResourceType.CLUSTER)
+                .map(acl -> of(acl).admittedNode())
+                .filter(Objects::nonNull)
+                .forEach(principals::add);
+        return principals;
+    }
+
+    /** What a metadata record makes of a permission, without a secret; null if it concerns none. */
+    static @Nullable Permission change(ApiMessage record, Map<Uuid, StandardAcl> acls) {
+        if (record instanceof AccessControlEntryRecord added) {
+            return changed(of(StandardAcl.fromRecord(added)), true);
+        }
+        if (record instanceof RemoveAccessControlEntryRecord removed) {
+            return changed(of(Objects.requireNonNull(acls.get(removed.id()))), false);
+        }
+        if (record instanceof UserScramCredentialRecord set) {
+            return changed(named(set.name(), set.mechanism()), true);
+        }
+        if (record instanceof RemoveUserScramCredentialRecord removed) {
+            return changed(named(removed.name(), removed.mechanism()), false);
+        }
+        if (record instanceof ClientQuotaRecord quota) {
+            Map<String, @Nullable String> entity = new HashMap<>();
+            quota.entity().forEach(part -> entity.put(part.entityType(), part.entityName()));
+            return changed(of(new ClientQuotaEntity(entity), quota.key(), quota.value()), !quota.remove());
+        }
+        if (record instanceof ConfigRecord setting && setting.resourceType() == ConfigResource.Type.GROUP.id()) {
+            return changed(of(setting.resourceName(), setting.name(), ""), setting.value() != null);
+        }
+        return null;
+    }
+
+    private static Permission changed(AccessEntry entry, boolean exists) {
+        return new Permission(entry.kind(), entry.key(), exists ? "" : null, Stamp.NONE);
+    }
+
+    private static AccessEntry named(String user, byte mechanism) {
+        return new AccessEntry(AccessEntry.Kind.SCRAM, List.of(user, ScramMechanism.fromType(mechanism).name()), "", false);
+    }
+
+    private static AccessEntry of(StandardAcl acl) {
         return new AccessEntry(
                 AccessEntry.Kind.ACL,
                 List.of(
@@ -58,14 +137,14 @@ public final class AccessCodec {
                 AclPermissionType.valueOf(key.get(1)));
     }
 
-    public static AccessEntry of(ClientQuotaEntity entity, String quota, double value) {
+    private static AccessEntry of(ClientQuotaEntity entity, String quota, double value) {
         List<String> key = new ArrayList<>(List.of(quota));
         new TreeMap<>(entity.entries())
                 .forEach((type, name) -> Collections.addAll(key, type, name == null ? DEFAULT_NAME : NAMED + name));
         return new AccessEntry(AccessEntry.Kind.QUOTA, key, Double.toString(value), false);
     }
 
-    public static ClientQuotaEntity entity(AccessEntry entry) {
+    private static ClientQuotaEntity entity(AccessEntry entry) {
         Map<String, @Nullable String> entity = new HashMap<>();
         for (int i = 1; i < entry.key().size(); i += 2) {
             String name = entry.key().get(i + 1);
@@ -81,7 +160,7 @@ public final class AccessCodec {
     }
 
     /** The value is what the broker stores: keys derived from the password, never the password. */
-    public static AccessEntry of(String user, ScramMechanism mechanism, ScramCredentialData credential) {
+    private static AccessEntry of(String user, ScramMechanism mechanism, ScramCredentialData credential) {
         HexFormat hex = HexFormat.of();
         String value = String.join(
                 ",",
@@ -92,8 +171,8 @@ public final class AccessCodec {
         return new AccessEntry(AccessEntry.Kind.SCRAM, List.of(user, mechanism.name()), value, false);
     }
 
-    public static AccessEntry of(ConfigResource group, String setting, String value) {
-        return new AccessEntry(AccessEntry.Kind.GROUP_SETTING, List.of(group.name(), setting), value, false);
+    private static AccessEntry of(String group, String setting, String value) {
+        return new AccessEntry(AccessEntry.Kind.GROUP_SETTING, List.of(group, setting), value, false);
     }
 
     static UserScramCredentialRecord credential(AccessEntry entry) {

@@ -23,7 +23,11 @@ final class Batch {
     }
 
     void add(ApiMessage record) {
-        if (!offer(List.of(new ApiMessageAndVersion(record, (short) 0)))) {
+        addAll(List.of(new ApiMessageAndVersion(record, (short) 0)));
+    }
+
+    void addAll(List<ApiMessageAndVersion> more) {
+        if (!offer(more)) {
             throw new Refusal(
                     "The change does not fit one batch of the metadata log; split the link into smaller ones.");
         }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -64,6 +65,15 @@ final class ControllerAdvice {
             if (AgentFeature.needsSnapshot(delta)) {
                 bytes = Math.min(limit, Long.MAX_VALUE / 2);
             }
+        }
+    }
+
+    static final class Operation {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.Argument(0) String name,
+                @Advice.Argument(value = 2, readOnly = false, typing = Assigner.Typing.DYNAMIC) Object operation) {
+            operation = ControllerHooks.reviewed(name, operation);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.twinlog.agent.controller;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import io.twinlog.core.permissions.Update;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
@@ -27,7 +30,26 @@ public interface ControllerCalls {
     /** Moves the cluster into its own range of producer IDs, if every node has the agent. */
     record ClaimProducerIds() implements Call<Applied> {}
 
-    /** On the standby: sets and removes ACLs, quotas and credentials. */
+    /** Takes changes of permissions from the other cluster. */
+    record MergePermissions(List<Update> updates) implements Call<Applied> {}
+
+    /** Once the last link is gone: removes the notes of permissions. */
+    record ForgetPermissions(List<String> fingerprints) implements Call<Applied> {}
+
+    /**
+     * Lets the controller change what this broker may write.
+     *
+     * @param since the answer to an earlier call, which arrived before the leases were looked at
+     * @param inTheClear the links whose line has no TLS
+     */
+    record PassLeases(@Nullable ClockReading since, List<LeaseLeft> leases, Set<UUID> inTheClear) implements Call<ClockReading> {}
+
+    record LeaseLeft(UUID link, int generation, long leftMs) {}
+
+    /** Of one run of one controller. */
+    record ClockReading(UUID boot, long nanos) {}
+
+    /** On the standby of a writer that keeps no stamps: sets and removes ACLs, quotas and credentials. */
     record MirrorAccess(LinkVersion link, List<AccessEntry> put, List<AccessEntry> remove) implements Call<Applied> {}
 
     /**

@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import org.apache.kafka.controller.TwinlogPermissions;
 import io.twinlog.agent.Agent;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,14 @@ public final class ControllerHooks {
 
     public static boolean request(ControllerApis apis, Request request) {
         return Objects.requireNonNull(node).calls().intercept(request, apis.requestChannel(), apis.authHelper());
+    }
+
+    /** Only Kafka's own periodic tasks are queued before the controller is built. */
+    public static Object reviewed(String name, Object operation) {
+        ControllerNode built = node;
+        return built == null || name.startsWith(MetadataLog.OWN_OPERATION)
+                ? operation
+                : TwinlogPermissions.reviewed(operation, built.permissionGuard()::review);
     }
 
     public static @Nullable ApiError refuseCreation(String topic) {

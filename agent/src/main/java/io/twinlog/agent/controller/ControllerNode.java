@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import org.apache.kafka.controller.TwinlogPermissions;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
@@ -21,16 +22,20 @@ final class ControllerNode {
     private final MetadataLog log;
     private final CallServer calls;
     private final TopicGuard guard;
+    private final PermissionGuard permissionGuard;
 
     ControllerNode(QuorumController controller, boolean balancesLeaders) {
         log = new MetadataLog(new TwinlogQuorum(controller));
         calls = new CallServer(controller.clusterId(), new Threads().workers());
-        guard = new TopicGuard(log);
+        PassedLeases leases = new PassedLeases(log);
+        TwinlogPermissions permissions = new TwinlogPermissions(controller);
+        guard = new TopicGuard(log, leases);
+        permissionGuard = new PermissionGuard(log, permissions, leases, controller.clusterId());
         LinkStore store = new LinkStore(log);
         Epochs epochs = new Epochs(log);
         MirrorTopics topics = new MirrorTopics(log);
         Leaders leaders = new Leaders(log, balancesLeaders);
-        MirrorAccess access = new MirrorAccess(log);
+        MirrorAccess access = new MirrorAccess(log, permissions);
         serve(Store.ReadLinks.class, store::read);
         serve(LeaseCalls.AskSinceGrant.class, store::sinceGrant);
         serve(Store.CommitLink.class, store::commit);
@@ -39,7 +44,10 @@ final class ControllerNode {
         serve(Store.RaiseEpochs.class, epochs::raise);
         serve(Store.YieldLeaders.class, leaders::move);
         serve(Store.BumpEpochs.class, epochs::bump);
-        serve(ControllerCalls.MirrorAccess.class, access::apply);
+        calls.serve(ControllerCalls.PassLeases.class, Access.NODE, (call, caller) -> leases.pass(call));
+        serveWrite(ControllerCalls.MirrorAccess.class, access::copy);
+        serveWrite(ControllerCalls.MergePermissions.class, access::merge);
+        serveWrite(ControllerCalls.ForgetPermissions.class, access::forget);
         serveWrite(ControllerCalls.MirrorTopics.class, topics::apply);
         serveWrite(ControllerCalls.CreateOwnTopic.class, topics::createOwn);
         serveWrite(ControllerCalls.ElectPreferred.class, leaders::electPreferred);
@@ -51,6 +59,10 @@ final class ControllerNode {
 
     CallServer calls() {
         return calls;
+    }
+
+    PermissionGuard permissionGuard() {
+        return permissionGuard;
     }
 
     TopicGuard guard() {

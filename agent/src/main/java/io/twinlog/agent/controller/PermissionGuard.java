@@ -41,8 +41,7 @@ final class PermissionGuard {
     /** Any exception but an {@link ApiException} would make the controller resign. */
     List<ApiMessageAndVersion> review(List<ApiMessageAndVersion> records) {
         try {
-            return !log.inOwnOperation()
-                            && records.stream().anyMatch(record -> changeIn(record) != null)
+            return records.stream().anyMatch(record -> changeIn(record) != null)
                             && leases.inForce()
                             && !log.links().isEmpty()
                     ? stamped(records)

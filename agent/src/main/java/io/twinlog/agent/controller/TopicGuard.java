@@ -29,9 +29,11 @@ public final class TopicGuard {
     private static final String CREATE = "create";
 
     private final MetadataLog log;
+    private final PassedLeases leases;
 
-    TopicGuard(MetadataLog log) {
+    TopicGuard(MetadataLog log, PassedLeases leases) {
         this.log = log;
+        this.leases = leases;
     }
 
     Optional<ApiError> create(String topic) {
@@ -41,7 +43,7 @@ public final class TopicGuard {
                     .map(Link::name)
                     .toList();
             return covering.size() > 1
-                    ? Optional.of("Links " + Names.some(covering) + " would each cover " + topic
+                    ? refuse("Links " + Names.some(covering) + " would each cover " + topic
                             + "; exclude it from all but one with 'twinlog link alter'.")
                     : readOnly(topic, CREATE);
         });
@@ -49,7 +51,7 @@ public final class TopicGuard {
 
     Optional<ApiError> grow(String topic) {
         return check(() -> Internal.isInternal(topic) && !log.links().isEmpty()
-                ? Optional.of("Twinlog's links depend on the partition count of " + topic
+                ? refuse("Twinlog's links depend on the partition count of " + topic
                         + "; delete every link before changing it.")
                 : readOnly(topic, "add partitions to"));
     }
@@ -58,7 +60,7 @@ public final class TopicGuard {
         return check(() -> log.quorum()
                 .topicName(id)
                 .flatMap(topic -> Internal.isInternal(topic) && !log.links().isEmpty()
-                        ? Optional.of("Twinlog's links depend on " + topic + "; delete every link before this topic.")
+                        ? refuse("Twinlog's links depend on " + topic + "; delete every link before this topic.")
                         : readOnly(topic, "delete")));
     }
 
@@ -77,7 +79,7 @@ public final class TopicGuard {
                     .toList();
             if (changes.stream().anyMatch(TopicGuard::enablesTiering)
                     && owner(topic).isPresent()) {
-                return Optional.of("Tiered storage cannot be mirrored; exclude " + topic + " from its link first.");
+                return refuse("Tiered storage cannot be mirrored; exclude " + topic + " from its link first.");
             }
             return creating || changes.stream().allMatch(change -> TopicSettings.isLocal(change.name()))
                     ? Optional.empty()
@@ -91,14 +93,24 @@ public final class TopicGuard {
                 && Boolean.parseBoolean(change.value().trim());
     }
 
-    /** A replica that is out of sync may lack records of the recovery point, or still hold a suffix. */
+    /**
+     * A replica that is out of sync may lack records of the recovery point, or still hold a suffix. On an old writer it
+     * would destroy the suffix before the rejoin has saved it.
+     */
     Optional<ApiError> electUncleanly(String topic) {
-        return check(
-                () -> owner(topic)
-                        .filter(link -> !link.phase().writerSide() || MetadataLog.isShadow(link.spec(), topic))
-                        .map(
-                                link -> "A standby's copy of " + topic
-                                        + " never elects a leader uncleanly; start the brokers that held its in-sync replicas, with empty disks if need be, and order a preferred election."));
+        return check(() -> owner(topic).flatMap(link -> {
+            boolean shadow = MetadataLog.isShadow(link.spec(), topic);
+            if (leases.holds(link) && !shadow) {
+                return Optional.empty();
+            }
+            if (link.state().inOffice() && !shadow) {
+                leases.electWithNextLease();
+            }
+            return link.phase().takesWrites() && !shadow
+                    ? Optional.of(leases.refusal(link, "Cannot elect a leader of " + topic + " uncleanly"))
+                    : refuse("A standby's copy of " + topic
+                            + " never elects a leader uncleanly; start the brokers that held its in-sync replicas, with empty disks if need be, and order a preferred election.");
+        }));
     }
 
     /** Puts the partitions that Kafka has just planned, from the given record on, into their band. */
@@ -122,15 +134,21 @@ public final class TopicGuard {
                 .findFirst();
     }
 
-    private Optional<String> readOnly(String topic, String verb) {
+    private Optional<ApiError> readOnly(String topic, String verb) {
         if (Internal.isTwinlogs(topic) && (verb.equals(CREATE) || !log.links().isEmpty())) {
-            return Optional.of("Cannot " + verb + " " + topic + ": names that start with " + Internal.PREFIX
+            return refuse("Cannot " + verb + " " + topic + ": names that start with " + Internal.PREFIX
                     + " are Twinlog's own.");
         }
+        String what = "Cannot " + verb + " " + topic;
         return owner(topic)
+                .filter(link -> !leases.holds(link))
                 .flatMap(link -> link.phase().takesWrites()
-                        ? Optional.empty()
-                        : Optional.of("Cannot " + verb + " " + topic + notWriter(link)));
+                        ? Optional.of(leases.refusal(link, what))
+                        : refuse(what + notWriter(link)));
+    }
+
+    private static Optional<ApiError> refuse(String reason) {
+        return Optional.of(new ApiError(Errors.POLICY_VIOLATION, reason));
     }
 
     /** How that refusal ends. Brokers know it by these words, also from a controller of an earlier release. */
@@ -138,11 +156,11 @@ public final class TopicGuard {
         return " here: link " + link.name() + " covers it and this cluster is not the writer; do it on the writer.";
     }
 
-    private Optional<ApiError> check(Supplier<Optional<String>> rule) {
+    private Optional<ApiError> check(Supplier<Optional<ApiError>> rule) {
         try {
             return log.inOwnOperation()
                     ? Optional.empty()
-                    : rule.get().map(reason -> new ApiError(Errors.POLICY_VIOLATION, reason));
+                    : rule.get();
         } catch (RuntimeException e) {
             return Optional.of(failed(e));
         }

@@ -42,6 +42,7 @@ public final class Fence implements Component {
         broker.provide(Scope.class, new Scope(broker, listeners));
         new Acknowledgements(broker, this, listeners).register();
         new TransactionFence(broker, this, listeners).register();
+        new ShareFence(broker, this).register();
         TopicChanges.register(broker, listeners);
         broker.calls().serve(Steps.ConfirmFence.class, Access.NODE, (call, caller) -> confirm(call));
     }

@@ -3,7 +3,7 @@ package io.twinlog.agent.fence;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
-import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.LeaseTimes;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;
@@ -46,7 +46,7 @@ public final class LeasePassing implements Component {
                 .map(link -> new ControllerCalls.LeaseLeft(
                         link.spec().id(),
                         link.generation(),
-                        broker.service(Leases.class).left(link).toMillis()))
+                        broker.service(LeaseTimes.class).left(link).toMillis()))
                 .toList();
         reading = broker.network()
                 .await(Address.CONTROLLER, new ControllerCalls.PassLeases(reading, leases, inTheClear), TIMEOUT);

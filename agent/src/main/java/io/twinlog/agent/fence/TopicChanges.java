@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.agent.controller.PassedLeases;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.TopicGuard;
 import io.twinlog.core.link.Link;
@@ -55,7 +56,7 @@ final class TopicChanges {
     }
 
     private static void reword(Link link, @Nullable String reason, Consumer<Short> error) {
-        if (reason != null && reason.endsWith(TopicGuard.notWriter(link))) {
+        if (reason != null && (reason.endsWith(TopicGuard.notWriter(link)) || reason.endsWith(PassedLeases.noLease(link)))) {
             error.accept(Errors.NOT_CONTROLLER.code());
         }
     }

@@ -1,5 +1,7 @@
 package io.twinlog.agent.permissions;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges one other cluster's permissions into this one's. Its methods block, and run one at a time. */
 final class PeerPermissions {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerPermissions.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
     private static final int UPDATES_PER_CALL = 1_000;
 
@@ -69,7 +72,7 @@ final class PeerPermissions {
                 merge();
             } catch (NoAnswer | Refusal e) {
                 // The standby's sync of topics asks for the same, and reports why it fails.
-                problems = List.copyOf(problems);
+                LOG.debug("Permissions did not cross from cluster {}: {}", clusterId, e.getMessage());
             } finally {
                 running.unlock();
             }

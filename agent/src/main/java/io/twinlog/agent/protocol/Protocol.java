@@ -1,5 +1,6 @@
 package io.twinlog.agent.protocol;
 
+import io.twinlog.agent.broker.LeaseTimes;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
@@ -52,6 +53,7 @@ public final class Protocol implements Component {
                 UUID::randomUUID);
         broker.provide(WitnessTransport.class, witness::call);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
+        broker.provide(LeaseTimes.class, link -> leases.left(link.spec().id(), link.generation()));
         broker.calls().serveAsync(LeaseCalls.AskStandby.class, Access.NODE, (ask, caller) -> leases.grant(ask));
         driver.serveOn(this::serve);
     }

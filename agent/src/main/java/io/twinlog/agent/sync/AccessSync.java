@@ -1,5 +1,7 @@
 package io.twinlog.agent.sync;
 
+import java.util.Comparator;
+import io.twinlog.agent.permissions.Permissions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
@@ -15,7 +17,6 @@ import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessPlan;
 import io.twinlog.core.sync.AccessScope;
-import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,11 +26,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.metadata.authorizer.StandardAcl;
 
-/** The standby's side of permissions: makes the ACLs, quotas and credentials that cross over match the writer's. */
+/**
+ * Has the standby's permissions catch up with the writer's catalog. {@link Permissions} does that once both clusters
+ * keep stamps; until then this copies them one way, and keeps a ledger of what it may change.
+ */
 final class AccessSync {
     private static final int ENTRIES_PER_CALL = 1_000;
 
@@ -45,13 +47,34 @@ final class AccessSync {
 
     /** Blocks, and returns what could not cross over. */
     List<Problem> apply(Link link, LocalAccess.Listing writer) {
+        Permissions permissions = broker.service(Permissions.class);
+        List<Problem> problems = new ArrayList<>();
+        if (writer.revision() != null && permissions.keepsStamps()) {
+            permissions.reach(link, writer.revision());
+        } else if (writer.entries() != null) {
+            problems.addAll(copy(link, writer, writer.entries()));
+        } else {
+            throw new NoAnswer("broker " + broker.brokerId() + " has yet to hear of its cluster's upgrade");
+        }
+        if (writer.enforced() != access.enforced()) {
+            problems.add(new Problem(
+                    "authorizer-differs",
+                    true,
+                    access.enforced()
+                            ? "The standby checks ACLs and the writer does not, so applications may lack grants after a flip."
+                            : "The writer checks ACLs and the standby does not, so anyone who reaches the standby can read its copies.",
+                    "Give both clusters the same authorizer.class.name."));
+        }
+        return problems;
+    }
+
+    private List<Problem> copy(Link link, LocalAccess.Listing writer, List<AccessEntry> entries) {
         LinkView view = metadata.seen().view();
         AccessScope scope = access.scope(view, link, writer.superUsers());
         Set<String> ledger = new TreeSet<>(LocalAccess.ledger(view, link).fingerprints());
         Set<String> shared = new HashSet<>(ledger);
         shared.addAll(writer.ledger().fingerprints());
-        List<AccessEntry> offered = writer.entries().stream()
-                .filter(entry -> LocalAccess.covers(scope, entry))
+        List<AccessEntry> offered = entries.stream().filter(scope::covers)
                 .toList();
         List<AccessEntry> local = LocalAccess.entries(view.image(), scope);
         AccessPlan plan = AccessPlan.between(offered, local, shared);
@@ -78,7 +101,7 @@ final class AccessSync {
                 part -> refused.putAll(metadata.change(new ControllerCalls.MirrorAccess(link.at(), List.of(), part))
                         .refused()));
         inCalls(
-                byReach.getOrDefault(false, List.of()),
+                byReach.getOrDefault(false, List.of()).stream().sorted(Comparator.comparing(entry -> !entry.denies())).toList(),
                 part -> refused.putAll(metadata.change(new ControllerCalls.MirrorAccess(link.at(), part, List.of()))
                         .refused()));
         if (!ledger.equals(settled)) {
@@ -86,39 +109,19 @@ final class AccessSync {
         }
         List<Problem> problems = problems(withheld, plan.conflicts(), refused);
         if (!keyless.isEmpty()) {
-            problems.add(keysWithheld(keyless, local));
-        }
-        if (writer.enforced() != access.enforced()) {
-            problems.add(new Problem(
-                    "authorizer-differs",
-                    false,
-                    access.enforced()
-                            ? "The standby checks ACLs and the writer does not, so applications may lack grants after a flip."
-                            : "The writer checks ACLs and the standby does not, so anyone who reaches the standby can read its copies.",
-                    "Give both clusters the same authorizer.class.name."));
+            Set<String> present = local.stream().map(AccessEntry::fingerprint).collect(Collectors.toSet());
+            problems.add(AccessProblems.keysWithheld(
+                    keyless, keyless.stream().anyMatch(entry -> !present.contains(entry.fingerprint()))));
         }
         return problems;
     }
 
-    private static Problem keysWithheld(List<AccessEntry> keyless, List<AccessEntry> local) {
-        Set<String> present = local.stream().map(AccessEntry::fingerprint).collect(Collectors.toSet());
-        return new Problem(
-                "keys-withheld",
-                keyless.stream().anyMatch(entry -> !present.contains(entry.fingerprint())),
-                "The line to the writer has no TLS, so the keys of " + names(keyless) + " do not cross over.",
-                "Use SSL or SASL_SSL as peer.security.protocol, or set these passwords on the standby yourself.");
-    }
-
     /** Whether a grant on many topics would also open one of these. */
     private static boolean opensAny(AccessEntry entry, List<String> topics) {
-        if (entry.kind() != AccessEntry.Kind.ACL) {
-            return false;
-        }
-        StandardAcl acl = AccessCodec.acl(entry);
-        String prefix = LocalAccess.prefix(acl);
-        return acl.resourceType() == ResourceType.TOPIC
-                && acl.permissionType() == AclPermissionType.ALLOW
-                && prefix != null
+        String prefix = entry.prefix();
+        return prefix != null
+                && !entry.denies()
+                && AccessCodec.acl(entry).resourceType() == ResourceType.TOPIC
                 && topics.stream().anyMatch(topic -> topic.startsWith(prefix));
     }
 
@@ -151,28 +154,19 @@ final class AccessSync {
                             "missing-grants",
                             true,
                             "These grants did not cross over, since they would also open the standby's own topics: "
-                                    + names(withheld) + ".",
-                            "Grant them on the standby yourself, narrow them on the writer, or exclude their principals from the link."));
+                                    + AccessProblems.names(withheld) + ".",
+                            "Finish the upgrade of both clusters, or narrow them on the writer."));
         }
         if (!conflicts.isEmpty()) {
             problems.add(new Problem(
                     "access-differs",
                     false,
-                    "The standby has its own, different value of " + names(conflicts) + ".",
-                    "Delete the standby's to take the writer's, or exclude the principal from the link."));
+                    "The standby has its own, different value of " + AccessProblems.names(conflicts) + ".",
+                    "Finishing the upgrade takes the writer's; to keep it, exclude the principal from the link first."));
         }
         if (!refused.isEmpty()) {
-            problems.add(new Problem(
-                    "access-refused",
-                    true,
-                    "The standby's Kafka refused " + Names.some(refused.keySet()) + ": "
-                            + refused.values().iterator().next(),
-                    "Change them on the writer, upgrade the standby, or exclude their principals from the link."));
+            problems.add(AccessProblems.refused(refused));
         }
         return problems;
-    }
-
-    private static String names(List<AccessEntry> entries) {
-        return Names.some(entries.stream().map(AccessEntry::toString).toList());
     }
 }

@@ -150,6 +150,17 @@ public final class TwinlogQuorum {
         return records;
     }
 
+    /** Does now what Kafka's periodic task would, for topics that allow unclean elections. For any thread. */
+    public void electUncleanly() {
+        controller
+                .appendWriteEvent("electUnclean", OptionalLong.empty(), controller.replicationControl()::maybeElectUncleanLeaders)
+                .thenAccept(more -> {
+                    if (more) {
+                        electUncleanly();
+                    }
+                });
+    }
+
     public boolean isActive(int broker) {
         return controller.clusterControl().isActive(broker);
     }

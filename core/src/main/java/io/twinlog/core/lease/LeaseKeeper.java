@@ -63,6 +63,14 @@ public final class LeaseKeeper {
         return lease != null && lease.generation() == generation && lease.untilNanos() - loop.nanos() > 0;
     }
 
+    /** How much longer {@link #holds} stays true, unless the lease is renewed. */
+    public Duration left(UUID link, int generation) {
+        Lease lease = leases.get(link);
+        return lease != null && lease.generation() == generation
+                ? Duration.ofNanos(Math.max(0, lease.untilNanos() - loop.nanos()))
+                : Duration.ZERO;
+    }
+
     public void start() {
         loop.execute(this::tick);
     }

@@ -1,0 +1,56 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.link.Link;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AlterShareGroupOffsetsRequest;
+import org.apache.kafka.common.requests.DeleteShareGroupOffsetsRequest;
+import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
+import org.apache.kafka.common.requests.ShareFetchRequest;
+import org.apache.kafka.common.requests.ShareGroupHeartbeatRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a writer that may have been replaced from handing out, or acknowledging, a linked share group's records. */
+final class ShareFence {
+    private final Broker broker;
+    private final Fence fence;
+
+    ShareFence(Broker broker, Fence fence) {
+        this.broker = broker;
+        this.fence = fence;
+    }
+
+    void register() {
+        Errors ofLeader = Errors.NOT_LEADER_OR_FOLLOWER;
+        Errors ofCoordinator = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        guard(ApiKeys.SHARE_FETCH, ofLeader, body -> ((ShareFetchRequest) body).data().groupId());
+        guard(ApiKeys.SHARE_ACKNOWLEDGE, ofLeader, body -> ((ShareAcknowledgeRequest) body).data().groupId());
+        guard(ApiKeys.SHARE_GROUP_HEARTBEAT, ofCoordinator, body -> ((ShareGroupHeartbeatRequest) body).data().groupId());
+        guard(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ofCoordinator, body -> ((AlterShareGroupOffsetsRequest) body).data().groupId());
+        guard(ApiKeys.DELETE_SHARE_GROUP_OFFSETS, ofCoordinator, body -> ((DeleteShareGroupOffsetsRequest) body).data().groupId());
+    }
+
+    /** Before the change, and again before its answer. */
+    private void guard(ApiKeys api, Errors error, Function<AbstractRequest, @Nullable String> group) {
+        broker.requests().before(api, request -> {
+            boolean closed = isClosed(group.apply(request.body()));
+            if (closed) {
+                broker.requests().fail(request, error.exception());
+            }
+            return closed;
+        });
+        broker.requests()
+                .after(api, (request, response) -> isClosed(group.apply(request.body()))
+                        ? request.body().getErrorResponse(0, error.exception())
+                        : response);
+    }
+
+    /** A share group that reads the standby's copy is the standby's own. */
+    private boolean isClosed(@Nullable String group) {
+        Link link = group == null ? null : broker.view().linkOfGroup(group);
+        return link != null && link.phase().writerSide() && !fence.takesWrites(link);
+    }
+}
