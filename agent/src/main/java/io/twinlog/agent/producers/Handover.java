@@ -7,6 +7,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
@@ -73,6 +74,7 @@ public final class Handover implements Component {
                     shard -> Futures.await(settled(link, shard, call.lossy(), call.abortedProducers())), List::of);
         });
         broker.calls().serve(Steps.RetireTransactions.class, Access.NODE, (call, caller) -> {
+            broker.service(ProducerNotes.class).note(broker.awaitLink(call.link()));
             var markers = (TransactionMarkerChannelManager) Private.run(() -> MARKERS.get(Shard.coordinator(broker)));
             Retirement retirement = new Retirement(broker, markers, broker.awaitLink(call.link()));
             return onEachShard(retirement::retire, retirement::aborted);
