@@ -38,6 +38,8 @@ before it, while clients could already dial that broker.
 
 ## Whose permissions win
 
+This was the rule up to 0.2.1; [stamps](permissions.md) replaced it.
+
 Making the standby equal to the writer would delete the standby's own ACLs, and could replace the password that its
 brokers log in with. Only adding would leave a revoked grant in force after a failover. So the standby keeps a ledger of
 fingerprints of what both have had, and changes only that. The writer sends the ledger from its own time as a standby,

@@ -342,7 +342,7 @@ class LinkLifeIT {
         try (var jmx = JMXConnectorFactory.connect(new JMXServiceURL(driver.startLocalManagementAgent()))) {
             var beans = jmx.getMBeanServerConnection();
             for (Metric metric : Metric.values()) {
-                Metric.Series series = metric.series("main", metric == Metric.PROBLEM ? "access-differs" : "topics");
+                Metric.Series series = metric.series("main", metric == Metric.PROBLEM ? "direct-producers" : "topics");
                 String tags =
                         series.tags().entrySet().stream().map(tag -> "," + tag).collect(Collectors.joining());
                 ObjectName name =

@@ -1,0 +1,66 @@
+# Permissions are merged by their stamps
+
+## The problem
+
+Up to 0.2.1 the standby compared its permissions with the writer's, and kept a ledger of those that it might change. Staged on real processes:
+
+| Steps | Got | Why |
+|---|---|---|
+| Links both ways; change a password on the cluster that had imported it | The old password came back | An imported entry was not offered, so its change was not news |
+| A user on both clusters before the link is deleted on the writer; switch over | It logs in on both | Its salts differed, so it never entered the ledger |
+| Link `.*-prod`, allow `*`, deny the prefix `pii-` | The standby served `pii-prod` | One sample name decided whether a prefix concerned the link |
+| One new ACL among 50,000 | 649 KB stored | The ledger was one value |
+
+The first two share a cause: comparing two states cannot tell "deleted there" from "made here".
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One owner for each entry, and refuse changes elsewhere | A revocation must work with the owner dead, so the other side needs a record of it anyway. Not built |
+| An outbox of changes, emptied once they have crossed | Smallest, but a region restored from a backup has the deleted user and nobody remembers why it should not. Not built |
+| Let the driver notice changes in its metadata | Loses those made while the driver changes. Not built |
+| The controller stamps each change in its own batch; both clusters merge | Chosen |
+
+A stamp is a version vector of two clusters. Plain "last writer wins" would let a password set on one side of a cut line revive a user that the
+other side had deleted a second earlier, and would make a revocation depend on two clocks. The components are wall times rather than counters, since a restored
+cluster would repeat a counter, and its new revocation would look old.
+
+The stamps are settings of a second absent broker. The links' own resource is copied whole several times a second, for recovery points.
+
+The guard reviews the records that any operation of the controller plans, rather than a list of requests. So a new request that writes an ACL is fenced and stamped too.
+
+One more ACL beside 6,000 stores one note on the standby, counted in its controller's log, and only that entry crosses the line. Both drivers still read all their
+permissions once for each change, in memory; that was not timed.
+
+## A grant must not grow
+
+A wildcard that crosses would open whatever the standby has or creates outside the link.
+
+| Option | Verdict |
+|---|---|
+| Hold it back while the standby has such a topic (0.2.1) | Misses later topics and all groups, and locks the applications out after a flip |
+| Turn it into one ACL for each linked topic | Groups and future topics cannot be listed |
+| Refuse the standby's new topic | Makes a partial link useless beside any wildcard |
+| Have the authorizer skip an imported ACL outside the links | Chosen: two small hooks, and one set look-up for an ACL that has already matched |
+
+With that, erring towards crossing is harmless, so a prefix crosses unless it provably cannot match.
+
+## Users that both clusters had
+
+Salts make equal passwords look different, so the old warning fired for every provisioned user and could not block. Yet with really different passwords `check`
+passed and the applications were locked out. The writer's credential now replaces the standby's.
+
+# The controller's share in the lease
+
+An isolated old writer acknowledged new, grown and deleted topics, and on a restart elected a stale replica, which destroyed the suffix. The controller held no lease.
+
+| Option | Verdict |
+|---|---|
+| Fence these requests on the broker that forwards them | Misses clients of the controller's listener, automatic creation and automatic elections |
+| The controller asks the witness | It would need the peers' credentials and routes; it dials nobody today |
+| Brokers pass on the time that is left | Chosen |
+
+"Three seconds left" may arrive late. So a broker counts from a reading of the controller's clock that it already had, and delay only shortens the share.
+A controller that has just become active, or a link that has just opened, has no share for a moment. For five seconds it answers `NOT_CONTROLLER`, which makes Kafka's
+own forwarding try again, and only then refuses. An unclean election that was withheld runs with the next lease, since Kafka's own retry comes after five minutes.
