@@ -59,7 +59,9 @@ class PermissionsIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).internalPartitions(1).secured().withoutLink());
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().brokers(1).internalPartitions(1).secured().withoutLink());
         for (String cluster : BOTH) {
             ROOT.put(cluster, sandbox.security().superUser(sandbox.cluster(cluster)));
             setPassword(cluster, "leaver", "secret");
@@ -108,8 +110,10 @@ class PermissionsIT {
     void theStandbyRevokesAtOnceAndGrantsOnlyWhatIsItsOwn() throws Exception {
         AclBinding grant = acl("stayer", ALLOW, "pay-prod");
         assertThatThrownBy(() -> add(WEST, grant)).hasCauseInstanceOf(PolicyViolationException.class);
-        assertThatThrownBy(() -> setPassword(WEST, "stayer", "mine")).hasCauseInstanceOf(PolicyViolationException.class);
-        assertThatThrownBy(() -> remove(WEST, acl("reader", DENY, "pii-*"))).hasCauseInstanceOf(PolicyViolationException.class);
+        assertThatThrownBy(() -> setPassword(WEST, "stayer", "mine"))
+                .hasCauseInstanceOf(PolicyViolationException.class);
+        assertThatThrownBy(() -> remove(WEST, acl("reader", DENY, "pii-*")))
+                .hasCauseInstanceOf(PolicyViolationException.class);
         add(WEST, acl("stayer", ALLOW, "made-later"), acl("monitor", ALLOW, "pay-prod"));
         add(EAST, grant);
         eventually(() -> assertThat(acls(WEST)).contains(grant));
@@ -187,7 +191,11 @@ class PermissionsIT {
     @Test
     @Order(7)
     void oneMoreAclStoresOneMoreNote() throws Exception {
-        add(EAST, IntStream.range(0, 6_000).mapToObj(user -> acl("user" + user, ALLOW, "pay-prod")).toArray(AclBinding[]::new));
+        add(
+                EAST,
+                IntStream.range(0, 6_000)
+                        .mapToObj(user -> acl("user" + user, ALLOW, "pay-prod"))
+                        .toArray(AclBinding[]::new));
         awaitCrossing(EAST);
         assertThat(acls(WEST)).hasSizeGreaterThan(6_000);
         long before = notesStored(WEST);
@@ -198,8 +206,10 @@ class PermissionsIT {
     }
 
     private static long notesStored(String cluster) throws IOException {
-        try (Stream<String> lines = Files.lines(sandbox.cluster(cluster).controllers().get(0).output())) {
-            return lines.filter(line -> line.matches(".*Replayed ConfigRecord.*2147483646.*")).count();
+        try (Stream<String> lines =
+                Files.lines(sandbox.cluster(cluster).controllers().get(0).output())) {
+            return lines.filter(line -> line.matches(".*Replayed ConfigRecord.*2147483646.*"))
+                    .count();
         }
     }
 
@@ -241,15 +251,26 @@ class PermissionsIT {
     }
 
     private static void create(String cluster, String... topics) throws Exception {
-        ROOT.get(cluster).createTopics(Stream.of(topics).map(name -> new NewTopic(name, 1, (short) 1)).toList()).all().get();
+        ROOT.get(cluster)
+                .createTopics(Stream.of(topics)
+                        .map(name -> new NewTopic(name, 1, (short) 1))
+                        .toList())
+                .all()
+                .get();
     }
 
     private static void setPassword(String cluster, String user, String password) throws Exception {
-        ROOT.get(cluster).alterUserScramCredentials(List.of(Security.credential(user, password))).all().get();
+        ROOT.get(cluster)
+                .alterUserScramCredentials(List.of(Security.credential(user, password)))
+                .all()
+                .get();
     }
 
     private static void deleteUser(String cluster, String user) throws Exception {
-        ROOT.get(cluster).alterUserScramCredentials(List.of(new UserScramCredentialDeletion(user, ScramMechanism.SCRAM_SHA_512))).all().get();
+        ROOT.get(cluster)
+                .alterUserScramCredentials(List.of(new UserScramCredentialDeletion(user, ScramMechanism.SCRAM_SHA_512)))
+                .all()
+                .get();
     }
 
     private static Collection<String> users(String cluster) throws Exception {

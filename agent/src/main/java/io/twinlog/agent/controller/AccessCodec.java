@@ -1,37 +1,37 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.common.metadata.ConfigRecord;
-import org.apache.kafka.common.metadata.ClientQuotaRecord;
-import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
-import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
-import org.apache.kafka.common.metadata.AccessControlEntryRecord;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.common.Uuid;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Collection;
-import io.twinlog.core.permissions.Stamp;
-import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.metadata.AccessControlEntryRecord;
+import org.apache.kafka.common.metadata.ClientQuotaRecord;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
+import org.apache.kafka.common.metadata.RemoveUserScramCredentialRecord;
 import org.apache.kafka.common.metadata.UserScramCredentialRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.ScramCredentialData;
 import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +51,12 @@ public final class AccessCodec {
         image.acls().acls().values().forEach(acl -> entries.add(of(acl)));
         image.clientQuotas()
                 .entities()
-                .forEach((entity, quotas) -> quotas.quotas().forEach((quota, value) -> entries.add(of(entity, quota, value))));
+                .forEach((entity, quotas) ->
+                        quotas.quotas().forEach((quota, value) -> entries.add(of(entity, quota, value))));
         image.scram()
                 .mechanisms()
-                .forEach((mechanism, users) -> users.forEach((user, credential) -> entries.add(of(user, mechanism, credential))));
+                .forEach((mechanism, users) ->
+                        users.forEach((user, credential) -> entries.add(of(user, mechanism, credential))));
         image.configs().resourceData().forEach((resource, settings) -> {
             if (resource.type() == ConfigResource.Type.GROUP) {
                 settings.data().forEach((setting, value) -> entries.add(of(resource.name(), setting, value)));
@@ -107,7 +109,11 @@ public final class AccessCodec {
     }
 
     private static AccessEntry named(String user, byte mechanism) {
-        return new AccessEntry(AccessEntry.Kind.SCRAM, List.of(user, ScramMechanism.fromType(mechanism).name()), "", false);
+        return new AccessEntry(
+                AccessEntry.Kind.SCRAM,
+                List.of(user, ScramMechanism.fromType(mechanism).name()),
+                "",
+                false);
     }
 
     private static AccessEntry of(StandardAcl acl) {

@@ -1,11 +1,11 @@
 package io.twinlog.agent.controller;
 
-import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import kafka.server.ControllerApis;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;

@@ -1,16 +1,16 @@
 package io.twinlog.agent.controller;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.twinlog.core.permissions.Update;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.permissions.Update;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.TopicSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The calls by which a driver changes its own cluster's topics, producer IDs and permissions. */
 public interface ControllerCalls {
@@ -42,7 +42,8 @@ public interface ControllerCalls {
      * @param since the answer to an earlier call, which arrived before the leases were looked at
      * @param inTheClear the links whose line has no TLS
      */
-    record PassLeases(@Nullable ClockReading since, List<LeaseLeft> leases, Set<UUID> inTheClear) implements Call<ClockReading> {}
+    record PassLeases(@Nullable ClockReading since, List<LeaseLeft> leases, Set<UUID> inTheClear)
+            implements Call<ClockReading> {}
 
     record LeaseLeft(UUID link, int generation, long leftMs) {}
 

@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.controller.TwinlogPermissions;
 import io.twinlog.agent.Agent;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogPermissions;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.controller.TwinlogPermissions;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
@@ -15,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.common.metadata.ProducerIdsRecord;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogPermissions;
 import org.apache.kafka.controller.TwinlogQuorum;
 
 /** Twinlog inside one controller: a store that dials nobody. Only the active controller's operations succeed. */

@@ -42,7 +42,8 @@ final class MirrorAccess {
                 ? Map.of()
                 : apply(
                         call.updates().stream()
-                                .filter(update -> stampOf(update.next()).changed().equals(update.expected()))
+                                .filter(update ->
+                                        stampOf(update.next()).changed().equals(update.expected()))
                                 .toList(),
                         batch);
     }
@@ -53,7 +54,8 @@ final class MirrorAccess {
         return apply(
                 Stream.concat(
                                 call.remove().stream()
-                                        .map(entry -> Permission.of(entry, Stamp.NONE).with(null, Stamp.NONE)),
+                                        .map(entry ->
+                                                Permission.of(entry, Stamp.NONE).with(null, Stamp.NONE)),
                                 call.put().stream().map(entry -> Permission.of(entry, Stamp.NONE)))
                         .map(next -> new Update(Map.of(), next, true))
                         .toList(),
@@ -73,7 +75,8 @@ final class MirrorAccess {
 
     private Map<String, String> apply(List<Update> updates, Batch batch) {
         Map<StandardAcl, Uuid> aclIds = new HashMap<>();
-        if (updates.stream().anyMatch(update -> update.alters() && !update.next().exists())) {
+        if (updates.stream()
+                .anyMatch(update -> update.alters() && !update.next().exists())) {
             kafka.acls().forEach((id, acl) -> aclIds.put(acl, id));
         }
         Map<String, String> refused = new TreeMap<>();
@@ -138,7 +141,9 @@ final class MirrorAccess {
         Map<String, Map.Entry<OpType, String>> changes = new HashMap<>();
         settings.forEach(setting -> changes.put(
                 setting.key().get(1),
-                Map.entry(setting.exists() ? OpType.SET : OpType.DELETE, setting.entry().value())));
+                Map.entry(
+                        setting.exists() ? OpType.SET : OpType.DELETE,
+                        setting.entry().value())));
         String group = settings.get(0).key().get(0);
         return log.quorum().planSettings(new ConfigResource(ConfigResource.Type.GROUP, group), changes);
     }

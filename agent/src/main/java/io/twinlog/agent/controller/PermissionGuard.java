@@ -60,11 +60,10 @@ final class PermissionGuard {
 
     private List<ApiMessageAndVersion> stamped(List<ApiMessageAndVersion> records) {
         // One request may both make a login the link's own and give it its other rights.
-        Stream<AccessEntry> added = records.stream()
-                .map(this::changeIn)
-                .filter(Objects::nonNull)
-                .map(Permission::entry);
-        Set<String> staying = AccessCodec.staying(kafka.nodeSettings(), kafka.acls().values());
+        Stream<AccessEntry> added =
+                records.stream().map(this::changeIn).filter(Objects::nonNull).map(Permission::entry);
+        Set<String> staying =
+                AccessCodec.staying(kafka.nodeSettings(), kafka.acls().values());
         added.map(AccessEntry::admittedNode).filter(Objects::nonNull).forEach(staying::add);
         List<Link> links = log.links();
         List<ApiMessageAndVersion> stamped = new ArrayList<>();
@@ -104,7 +103,8 @@ final class PermissionGuard {
     }
 
     private void requireLease(Permission change, List<Link> covering) {
-        boolean setOnBoth = change.kind() == AccessEntry.Kind.SCRAM && covering.stream().allMatch(leases::inTheClear);
+        boolean setOnBoth =
+                change.kind() == AccessEntry.Kind.SCRAM && covering.stream().allMatch(leases::inTheClear);
         if (setOnBoth || covering.stream().anyMatch(leases::holds)) {
             return;
         }

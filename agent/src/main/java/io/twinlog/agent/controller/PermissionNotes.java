@@ -57,7 +57,8 @@ public final class PermissionNotes {
             throw new PolicyViolationException("The names in a linked permission are too long; use shorter ones.");
         }
         ConfigRecord record = removal(permission.entry().fingerprint());
-        return new ApiMessageAndVersion(permission.stamp().equals(Stamp.NONE) ? record : record.setValue(text), (short) 0);
+        return new ApiMessageAndVersion(
+                permission.stamp().equals(Stamp.NONE) ? record : record.setValue(text), (short) 0);
     }
 
     static ConfigRecord removal(String fingerprint) {

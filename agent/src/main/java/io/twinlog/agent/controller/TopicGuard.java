@@ -108,8 +108,9 @@ public final class TopicGuard {
             }
             return link.phase().takesWrites() && !shadow
                     ? Optional.of(leases.refusal(link, "Cannot elect a leader of " + topic + " uncleanly"))
-                    : refuse("A standby's copy of " + topic
-                            + " never elects a leader uncleanly; start the brokers that held its in-sync replicas, with empty disks if need be, and order a preferred election.");
+                    : refuse(
+                            "A standby's copy of " + topic
+                                    + " never elects a leader uncleanly; start the brokers that held its in-sync replicas, with empty disks if need be, and order a preferred election.");
         }));
     }
 
@@ -158,9 +159,7 @@ public final class TopicGuard {
 
     private Optional<ApiError> check(Supplier<Optional<ApiError>> rule) {
         try {
-            return log.inOwnOperation()
-                    ? Optional.empty()
-                    : rule.get();
+            return log.inOwnOperation() ? Optional.empty() : rule.get();
         } catch (RuntimeException e) {
             return Optional.of(failed(e));
         }

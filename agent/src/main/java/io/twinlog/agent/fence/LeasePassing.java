@@ -35,7 +35,8 @@ public final class LeasePassing implements Component {
     private void pass() {
         List<Link> links = broker.links();
         if (broker.view().protocol() < ProtocolVersion.THIRD
-                || !(broker.isDriver() || links.stream().anyMatch(link -> link.state().inOffice()))) {
+                || !(broker.isDriver()
+                        || links.stream().anyMatch(link -> link.state().inOffice()))) {
             return;
         }
         Set<UUID> inTheClear = links.stream()

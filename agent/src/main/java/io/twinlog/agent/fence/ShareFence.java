@@ -26,11 +26,26 @@ final class ShareFence {
     void register() {
         Errors ofLeader = Errors.NOT_LEADER_OR_FOLLOWER;
         Errors ofCoordinator = Errors.COORDINATOR_LOAD_IN_PROGRESS;
-        guard(ApiKeys.SHARE_FETCH, ofLeader, body -> ((ShareFetchRequest) body).data().groupId());
-        guard(ApiKeys.SHARE_ACKNOWLEDGE, ofLeader, body -> ((ShareAcknowledgeRequest) body).data().groupId());
-        guard(ApiKeys.SHARE_GROUP_HEARTBEAT, ofCoordinator, body -> ((ShareGroupHeartbeatRequest) body).data().groupId());
-        guard(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ofCoordinator, body -> ((AlterShareGroupOffsetsRequest) body).data().groupId());
-        guard(ApiKeys.DELETE_SHARE_GROUP_OFFSETS, ofCoordinator, body -> ((DeleteShareGroupOffsetsRequest) body).data().groupId());
+        guard(
+                ApiKeys.SHARE_FETCH,
+                ofLeader,
+                body -> ((ShareFetchRequest) body).data().groupId());
+        guard(
+                ApiKeys.SHARE_ACKNOWLEDGE,
+                ofLeader,
+                body -> ((ShareAcknowledgeRequest) body).data().groupId());
+        guard(
+                ApiKeys.SHARE_GROUP_HEARTBEAT,
+                ofCoordinator,
+                body -> ((ShareGroupHeartbeatRequest) body).data().groupId());
+        guard(
+                ApiKeys.ALTER_SHARE_GROUP_OFFSETS,
+                ofCoordinator,
+                body -> ((AlterShareGroupOffsetsRequest) body).data().groupId());
+        guard(
+                ApiKeys.DELETE_SHARE_GROUP_OFFSETS,
+                ofCoordinator,
+                body -> ((DeleteShareGroupOffsetsRequest) body).data().groupId());
     }
 
     /** Before the change, and again before its answer. */
@@ -43,9 +58,11 @@ final class ShareFence {
             return closed;
         });
         broker.requests()
-                .after(api, (request, response) -> isClosed(group.apply(request.body()))
-                        ? request.body().getErrorResponse(0, error.exception())
-                        : response);
+                .after(
+                        api,
+                        (request, response) -> isClosed(group.apply(request.body()))
+                                ? request.body().getErrorResponse(0, error.exception())
+                                : response);
     }
 
     /** A share group that reads the standby's copy is the standby's own. */

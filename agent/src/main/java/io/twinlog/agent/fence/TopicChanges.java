@@ -1,7 +1,7 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.controller.PassedLeases;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.controller.PassedLeases;
 import io.twinlog.agent.controller.TopicGuard;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -56,7 +56,8 @@ final class TopicChanges {
     }
 
     private static void reword(Link link, @Nullable String reason, Consumer<Short> error) {
-        if (reason != null && (reason.endsWith(TopicGuard.notWriter(link)) || reason.endsWith(PassedLeases.noLease(link)))) {
+        if (reason != null
+                && (reason.endsWith(TopicGuard.notWriter(link)) || reason.endsWith(PassedLeases.noLease(link)))) {
             error.accept(Errors.NOT_CONTROLLER.code());
         }
     }

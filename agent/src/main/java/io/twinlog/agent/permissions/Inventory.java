@@ -56,7 +56,10 @@ final class Inventory {
                         .filter(settings -> settings.getKey().type() == ConfigResource.Type.GROUP)
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                 view.links().stream()
-                        .map(link -> List.of(link.spec(), link.phase().mirrors(), link.state().inOffice()))
+                        .map(link -> List.of(
+                                link.spec(),
+                                link.phase().mirrors(),
+                                link.state().inOffice()))
                         .toList());
     }
 

@@ -25,8 +25,8 @@ final class Offers {
      * @param known the revision that the caller has
      * @param inTheClear whether the answer could be overheard, and so must hold no SCRAM keys
      */
-    record ReadPermissions(String clusterId, Set<UUID> links, @Nullable UUID known, boolean inTheClear)
-            implements Call<Offer> {}
+    record ReadPermissions(
+            String clusterId, Set<UUID> links, @Nullable UUID known, boolean inTheClear) implements Call<Offer> {}
 
     /**
      * @param whole whether it replaces what the caller has, instead of changing it

@@ -1,7 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -31,6 +29,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Merges one other cluster's permissions into this one's. Its methods block, and run one at a time. */
 final class PeerPermissions {
@@ -102,7 +102,9 @@ final class PeerPermissions {
         Offers.Offer offer = fetch();
         Inventory.Snapshot local = inventory.current();
         List<Object> inputs = List.of(offer.revision(), local.revision());
-        if (!offer.whole() && inputs.equals(settled) && (problems.isEmpty() || System.nanoTime() - settledNanos < RETRY_NANOS)) {
+        if (!offer.whole()
+                && inputs.equals(settled)
+                && (problems.isEmpty() || System.nanoTime() - settledNanos < RETRY_NANOS)) {
             return;
         }
         settled = List.of();
@@ -146,7 +148,8 @@ final class PeerPermissions {
 
     /** No ACL opens anything while a denial is missing. */
     private Map<String, String> apply(List<Update> updates) {
-        Map<String, String> refused = send(updates.stream().filter(update -> !update.widens()).toList());
+        Map<String, String> refused =
+                send(updates.stream().filter(update -> !update.widens()).toList());
         boolean denied = refused.isEmpty();
         refused.putAll(send(updates.stream()
                 .filter(update -> update.widens() && (denied || update.next().kind() != AccessEntry.Kind.ACL))
@@ -158,7 +161,8 @@ final class PeerPermissions {
         Map<String, String> refused = new TreeMap<>();
         for (int from = 0; from < updates.size(); from += UPDATES_PER_CALL) {
             List<Update> part = updates.subList(from, Math.min(updates.size(), from + UPDATES_PER_CALL));
-            refused.putAll(controller.apply(new ControllerCalls.MergePermissions(part)).refused());
+            refused.putAll(
+                    controller.apply(new ControllerCalls.MergePermissions(part)).refused());
         }
         return refused;
     }
@@ -171,7 +175,8 @@ final class PeerPermissions {
         List<AccessEntry> keyless = theirs.values().stream()
                 .filter(Permission::lacksSecret)
                 .map(Permission::entry)
-                .filter(entry -> plan.covering(entry).stream().anyMatch(link -> link.phase().mirrors()))
+                .filter(entry -> plan.covering(entry).stream()
+                        .anyMatch(link -> link.phase().mirrors()))
                 .toList();
         if (!keyless.isEmpty()) {
             found.add(AccessProblems.keysWithheld(

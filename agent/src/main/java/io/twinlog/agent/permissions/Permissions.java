@@ -140,12 +140,13 @@ public final class Permissions implements Component {
                 .toList();
         if (!pending.isEmpty()) {
             report.problems()
-                    .add(new Problem(
-                            "revocation-pending",
-                            false,
-                            "These revocations are in force on cluster " + broker.clusterId()
-                                    + " and have yet to reach the other: " + Names.some(pending) + ".",
-                            "They cross once the clusters reach each other. If that is too late, make them there too."));
+                    .add(
+                            new Problem(
+                                    "revocation-pending",
+                                    false,
+                                    "These revocations are in force on cluster " + broker.clusterId()
+                                            + " and have yet to reach the other: " + Names.some(pending) + ".",
+                                    "They cross once the clusters reach each other. If that is too late, make them there too."));
         }
     }
 }

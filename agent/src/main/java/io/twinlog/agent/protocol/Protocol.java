@@ -1,9 +1,9 @@
 package io.twinlog.agent.protocol;
 
-import io.twinlog.agent.broker.LeaseTimes;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LeaseTimes;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;

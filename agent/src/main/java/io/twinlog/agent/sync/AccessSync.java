@@ -1,11 +1,10 @@
 package io.twinlog.agent.sync;
 
-import java.util.Comparator;
-import io.twinlog.agent.permissions.Permissions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.permissions.Permissions;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
@@ -18,6 +17,7 @@ import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessPlan;
 import io.twinlog.core.sync.AccessScope;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,8 +74,7 @@ final class AccessSync {
         Set<String> ledger = new TreeSet<>(LocalAccess.ledger(view, link).fingerprints());
         Set<String> shared = new HashSet<>(ledger);
         shared.addAll(writer.ledger().fingerprints());
-        List<AccessEntry> offered = entries.stream().filter(scope::covers)
-                .toList();
+        List<AccessEntry> offered = entries.stream().filter(scope::covers).toList();
         List<AccessEntry> local = LocalAccess.entries(view.image(), scope);
         AccessPlan plan = AccessPlan.between(offered, local, shared);
         List<String> own = view.image().topics().topicsByName().keySet().stream()
@@ -101,7 +100,9 @@ final class AccessSync {
                 part -> refused.putAll(metadata.change(new ControllerCalls.MirrorAccess(link.at(), List.of(), part))
                         .refused()));
         inCalls(
-                byReach.getOrDefault(false, List.of()).stream().sorted(Comparator.comparing(entry -> !entry.denies())).toList(),
+                byReach.getOrDefault(false, List.of()).stream()
+                        .sorted(Comparator.comparing(entry -> !entry.denies()))
+                        .toList(),
                 part -> refused.putAll(metadata.change(new ControllerCalls.MirrorAccess(link.at(), part, List.of()))
                         .refused()));
         if (!ledger.equals(settled)) {
@@ -149,20 +150,20 @@ final class AccessSync {
             List<AccessEntry> withheld, List<AccessEntry> conflicts, Map<String, String> refused) {
         List<Problem> problems = new ArrayList<>();
         if (!withheld.isEmpty()) {
-            problems.add(
-                    new Problem(
-                            "missing-grants",
-                            true,
-                            "These grants did not cross over, since they would also open the standby's own topics: "
-                                    + AccessProblems.names(withheld) + ".",
-                            "Finish the upgrade of both clusters, or narrow them on the writer."));
+            problems.add(new Problem(
+                    "missing-grants",
+                    true,
+                    "These grants did not cross over, since they would also open the standby's own topics: "
+                            + AccessProblems.names(withheld) + ".",
+                    "Finish the upgrade of both clusters, or narrow them on the writer."));
         }
         if (!conflicts.isEmpty()) {
-            problems.add(new Problem(
-                    "access-differs",
-                    false,
-                    "The standby has its own, different value of " + AccessProblems.names(conflicts) + ".",
-                    "Finishing the upgrade takes the writer's; to keep it, exclude the principal from the link first."));
+            problems.add(
+                    new Problem(
+                            "access-differs",
+                            false,
+                            "The standby has its own, different value of " + AccessProblems.names(conflicts) + ".",
+                            "Finishing the upgrade takes the writer's; to keep it, exclude the principal from the link first."));
         }
         if (!refused.isEmpty()) {
             problems.add(AccessProblems.refused(refused));

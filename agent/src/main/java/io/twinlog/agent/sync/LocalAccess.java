@@ -50,7 +50,9 @@ public final class LocalAccess {
         }
         Set<String> imported = ledger(
                 view,
-                view.links().stream().filter(other -> !other.phase().writerSide()).toList());
+                view.links().stream()
+                        .filter(other -> !other.phase().writerSide())
+                        .toList());
         List<AccessEntry> entries = entries(view.image(), scope(view, link, List.of())).stream()
                 .map(entry -> imported.contains(entry.fingerprint()) ? entry.asImported() : entry)
                 .map(entry -> inTheClear ? entry.withoutSecret() : entry)

@@ -153,7 +153,8 @@ public final class TwinlogQuorum {
     /** Does now what Kafka's periodic task would, for topics that allow unclean elections. For any thread. */
     public void electUncleanly() {
         controller
-                .appendWriteEvent("electUnclean", OptionalLong.empty(), controller.replicationControl()::maybeElectUncleanLeaders)
+                .appendWriteEvent(
+                        "electUnclean", OptionalLong.empty(), controller.replicationControl()::maybeElectUncleanLeaders)
                 .thenAccept(more -> {
                     if (more) {
                         electUncleanly();

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value null if the cluster does not have it; a secret for a credential
  */
-public record Permission(AccessEntry.Kind kind, List<String> key, @Nullable String value, Stamp stamp) {
+public record Permission(
+        AccessEntry.Kind kind, List<String> key, @Nullable String value, Stamp stamp) {
     public static Permission of(AccessEntry entry, Stamp stamp) {
         return new Permission(entry.kind(), entry.key(), entry.value(), stamp);
     }

@@ -1,7 +1,7 @@
 package io.twinlog.core.sync;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One ACL, one quota of one client, one SCRAM credential, or one setting of one group.

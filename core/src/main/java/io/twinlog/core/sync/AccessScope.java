@@ -29,7 +29,8 @@ public record AccessScope(LinkSpec link, Set<String> superUsers) {
                 // After the quota's name come pairs of a type and either "default" or "=NAME".
                 int user = key.indexOf("user");
                 boolean named = user > 0 && key.get(user + 1).startsWith("=");
-                yield !key.contains("ip") && coversUser(named ? key.get(user + 1).substring(1) : "*");
+                yield !key.contains("ip")
+                        && coversUser(named ? key.get(user + 1).substring(1) : "*");
             }
         };
     }

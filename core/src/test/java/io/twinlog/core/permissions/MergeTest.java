@@ -33,8 +33,10 @@ class MergeTest {
         for (Permission start : List.of(USER, GRANT, DENIAL)) {
             Permission revoked = changed(start, start.equals(DENIAL) ? "" : null, "west", 1);
             Permission granted = changed(start, start.equals(DENIAL) ? null : "second", "east", 99);
-            assertThat(Merge.of(revoked, granted, Standing.STANDBY, false).value()).isEqualTo(revoked.value());
-            assertThat(Merge.of(granted, revoked, Standing.WRITER, false).value()).isEqualTo(revoked.value());
+            assertThat(Merge.of(revoked, granted, Standing.STANDBY, false).value())
+                    .isEqualTo(revoked.value());
+            assertThat(Merge.of(granted, revoked, Standing.WRITER, false).value())
+                    .isEqualTo(revoked.value());
         }
     }
 
@@ -42,16 +44,21 @@ class MergeTest {
     void anAclOnManyNamesIsLimitedOnlyWhereItWasNotMade() {
         Permission absent = GRANT.with(null, Stamp.NONE);
         Permission made = changed(absent, "", "east", 1);
-        assertThat(Merge.of(absent, made, Standing.STANDBY, false).stamp().imported()).isTrue();
-        assertThat(Merge.of(GRANT, made, Standing.STANDBY, false).stamp().imported()).isFalse();
+        assertThat(Merge.of(absent, made, Standing.STANDBY, false).stamp().imported())
+                .isTrue();
+        assertThat(Merge.of(GRANT, made, Standing.STANDBY, false).stamp().imported())
+                .isFalse();
     }
 
     @Test
     void aDeletionCrossesALineWithoutTlsAndAPasswordDoesNot() {
         Permission rotated = changed(USER, "second", "east", 1);
-        assertThat(Merge.of(USER, rotated.withoutSecret(), Standing.STANDBY, false)).isEqualTo(USER);
+        assertThat(Merge.of(USER, rotated.withoutSecret(), Standing.STANDBY, false))
+                .isEqualTo(USER);
         Permission deleted = changed(rotated, null, "east", 2);
-        assertThat(Merge.of(USER, deleted.withoutSecret(), Standing.STANDBY, false).exists()).isFalse();
+        assertThat(Merge.of(USER, deleted.withoutSecret(), Standing.STANDBY, false)
+                        .exists())
+                .isFalse();
     }
 
     /** Passwords are never reused, and each merge may read any earlier state of the other cluster. */
@@ -60,7 +67,8 @@ class MergeTest {
         for (int seed = 0; seed < 5_000; seed++) {
             Random random = new Random(seed);
             List<List<Permission>> past = List.of(
-                    new ArrayList<>(List.of(USER)), new ArrayList<>(List.of(USER.with(random.nextBoolean() ? null : "own", Stamp.NONE))));
+                    new ArrayList<>(List.of(USER)),
+                    new ArrayList<>(List.of(USER.with(random.nextBoolean() ? null : "own", Stamp.NONE))));
             List<List<String>> revoked = List.of(new ArrayList<>(), new ArrayList<>());
             for (int step = 0; step < 30; step++) {
                 int side = random.nextInt(2);
@@ -71,10 +79,13 @@ class MergeTest {
                     next = changed(now, random.nextBoolean() ? null : "p" + step, "c" + side, random.nextInt(100));
                 } else {
                     List<Permission> other = past.get(1 - side);
-                    next = Merge.of(now, other.get(random.nextInt(other.size())), Standing.values()[random.nextInt(3)], false);
+                    next = Merge.of(
+                            now, other.get(random.nextInt(other.size())), Standing.values()[random.nextInt(3)], false);
                 }
                 past.get(side).add(next);
-                assertThat(next.exists() && revoked.get(side).contains(next.value())).as("seed %d", seed).isFalse();
+                assertThat(next.exists() && revoked.get(side).contains(next.value()))
+                        .as("seed %d", seed)
+                        .isFalse();
             }
             Permission writer = last(past.get(0));
             Permission standby = last(past.get(1));
@@ -97,6 +108,7 @@ class MergeTest {
     }
 
     private static Permission acl(String permission) {
-        return new Permission(Kind.ACL, List.of("User:alice", permission, "READ", "TOPIC", "LITERAL", "*", "*"), "", Stamp.NONE);
+        return new Permission(
+                Kind.ACL, List.of("User:alice", permission, "READ", "TOPIC", "LITERAL", "*", "*"), "", Stamp.NONE);
     }
 }

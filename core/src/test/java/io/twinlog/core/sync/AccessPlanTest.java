@@ -58,11 +58,14 @@ class AccessPlanTest {
 
     @Test
     void aPrefixReachesALinkIfAnyNameUnderItCould() {
-        NameFilter filter = new NameFilter(List.of(".*-prod", "(eu|us)\\.pay[0-9]+"), List.of("own.*|tmp\\..*", "pii-x"));
-        assertThat(Stream.of("", "pii-", "pii-x", "ow", "own", "own-a", "tmp", "tmp.a").filter(prefix -> AccessScope.reaches(filter, prefix)))
+        NameFilter filter =
+                new NameFilter(List.of(".*-prod", "(eu|us)\\.pay[0-9]+"), List.of("own.*|tmp\\..*", "pii-x"));
+        assertThat(Stream.of("", "pii-", "pii-x", "ow", "own", "own-a", "tmp", "tmp.a")
+                        .filter(prefix -> AccessScope.reaches(filter, prefix)))
                 .containsExactly("", "pii-", "pii-x", "ow", "tmp");
         NameFilter narrow = new NameFilter(List.of("(eu|us)\\.pay[0-9]+"), List.of());
-        assertThat(Stream.of("u", "us.pay", "us.pay7", "us.x", "asia").filter(prefix -> AccessScope.reaches(narrow, prefix)))
+        assertThat(Stream.of("u", "us.pay", "us.pay7", "us.x", "asia")
+                        .filter(prefix -> AccessScope.reaches(narrow, prefix)))
                 .containsExactly("u", "us.pay", "us.pay7");
     }
 
