@@ -54,6 +54,8 @@ class LossIT {
         String writer = round % 2 == 0 ? Sandbox.EAST : Sandbox.WEST;
         String standby = Sandbox.other(writer);
         AcknowledgedWrites load = new AcknowledgedWrites(Clients.direct(sandbox, writer), round);
+        Clients survivor = Clients.direct(sandbox, standby);
+        soon().until(() -> survivor.offset(load.group(), AcknowledgedWrites.INPUT) > 0);
         sandbox.slow(writer, standby, LINE_BYTES_PER_SECOND);
         load.burst(random.nextInt(AcknowledgedWrites.PARTITIONS), 8 + random.nextInt(24));
         Thread.sleep(random.nextInt(700));
@@ -73,7 +75,6 @@ class LossIT {
         sandbox.heal(writer);
         sandbox.heal(standby);
 
-        Clients survivor = Clients.direct(sandbox, standby);
         Set<String> kept = AcknowledgedWrites.TOPICS.stream()
                 .flatMap(topic -> survivor.readAll(topic).stream())
                 .map(ConsumerRecord::key)
@@ -87,6 +88,7 @@ class LossIT {
             assertThat(write.sentMs()).isLessThanOrEqualTo(window.path("until_ms").asLong());
         });
         long committed = survivor.offset(load.group(), AcknowledgedWrites.INPUT);
+        assertThat(committed).isPositive();
         assertThat(lost).as("results of committed input").noneMatch(write -> write.input() < committed);
 
         long firstLostMs = lost.stream()

@@ -128,7 +128,7 @@ class CausesTest {
 
         private void beat(boolean busy) {
             long asked = ++now;
-            int shift = random.nextInt(8) == 0 ? 1 : 0;
+            int shift = busy && random.nextInt(8) == 0 ? 1 : 0;
             boolean lost = busy && random.nextInt(10) == 0;
             for (int broker = 0; broker < brokers.size(); broker++) {
                 Map<PartitionId, Extent> led = new HashMap<>();
