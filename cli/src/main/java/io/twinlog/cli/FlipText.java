@@ -2,12 +2,12 @@ package io.twinlog.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Json;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

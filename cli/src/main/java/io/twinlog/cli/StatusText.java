@@ -4,16 +4,15 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a status on one screen, however many partitions the link has. */
@@ -27,7 +26,8 @@ final class StatusText {
 
     static String of(LinkStatus status) {
         List<PartitionLag> behind = status.lags().stream()
-                .filter(lag -> !Objects.equals(lag.lagRecords(), 0L) || Objects.requireNonNullElse(lag.keptMs(), 0L) > 0)
+                .filter(lag ->
+                        !Objects.equals(lag.lagRecords(), 0L) || Objects.requireNonNullElse(lag.keptMs(), 0L) > 0)
                 .toList();
         // A failing sync is shown once, with the syncs.
         List<Problem> problems = status.problems().stream()
@@ -109,7 +109,9 @@ final class StatusText {
                         .limit(limit)
                         .map(problem -> "  %s %s\n          %s\n"
                                 .formatted(
-                                        problem.blocking() || problem.code().equals(Problem.NO_WRITER) ? "PROBLEM" : "warning",
+                                        problem.blocking() || problem.code().equals(Problem.NO_WRITER)
+                                                ? "PROBLEM"
+                                                : "warning",
                                         oneLine(problem.text()),
                                         problem.remedy()))
                         .collect(joining())

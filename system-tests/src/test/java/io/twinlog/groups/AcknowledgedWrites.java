@@ -44,7 +44,8 @@ final class AcknowledgedWrites {
         transactional.initTransactions();
         threads.submit(this::process);
         threads.submit(this::transact);
-        soon().until(() -> writes.stream().map(write -> write.key().charAt(0)).distinct().count() == 2);
+        soon().until(() ->
+                writes.stream().map(write -> write.key().charAt(0)).distinct().count() == 2);
     }
 
     String group() {

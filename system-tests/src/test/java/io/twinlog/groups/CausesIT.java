@@ -79,10 +79,7 @@ class CausesIT {
             assertThat(status.path("problems").findValuesAsText("code")).isSubsetOf("direct-producers");
         });
         JsonNode releases = status(WEST).path("releases");
-        assertThat(releases.fieldNames())
-                .toIterable()
-                .hasSize(9)
-                .contains("broker 203", "peer broker 101", "witness");
+        assertThat(releases.fieldNames()).toIterable().hasSize(9).contains("broker 203", "peer broker 101", "witness");
         assertThat(releases).containsOnly(releases.get("witness"));
         assertThat(releases.get("witness").asText()).matches("\\d+\\.\\d+\\.\\d+");
     }
@@ -150,9 +147,10 @@ class CausesIT {
         // The loss has stopped growing, and the next driver knows it too.
         sandbox.stop("west/201");
         sandbox.start("west/201");
-        soon().ignoreExceptions().untilAsserted(() -> assertThat(
-                        status(WEST).path("loss_ms").asLong(-1) - dead.path("loss_ms").asLong())
-                .isBetween(-1500L, 1500L));
+        soon().ignoreExceptions()
+                .untilAsserted(() -> assertThat(status(WEST).path("loss_ms").asLong(-1)
+                                - dead.path("loss_ms").asLong())
+                        .isBetween(-1500L, 1500L));
 
         sandbox.twinlog(WEST, "failover");
         west.awaitEnd(RESULTS, 100);

@@ -28,11 +28,13 @@ class LossIT {
     void thePredictedLossBoundsTheRealOne(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         Random random = new Random(21);
         List<Long> excessMs = new ArrayList<>();
-        try (Sandbox sandbox = Sandbox.up(folder, new SandboxOptions().brokers(1).rttMs(20))) {
-            Clients.direct(sandbox, Sandbox.EAST).admin(admin -> admin.createTopics(AcknowledgedWrites.TOPICS.stream()
-                            .map(name -> new NewTopic(name, AcknowledgedWrites.PARTITIONS, (short) 1))
-                            .toList())
-                    .all());
+        try (Sandbox sandbox =
+                Sandbox.up(folder, new SandboxOptions().brokers(1).rttMs(20))) {
+            Clients.direct(sandbox, Sandbox.EAST)
+                    .admin(admin -> admin.createTopics(AcknowledgedWrites.TOPICS.stream()
+                                    .map(name -> new NewTopic(name, AcknowledgedWrites.PARTITIONS, (short) 1))
+                                    .toList())
+                            .all());
             // Longer than any commit, so that no clamp to the cut hides one that came too early.
             Clients.direct(sandbox, Sandbox.EAST).produce(AcknowledgedWrites.INPUT, 2000);
             soon().until(() -> {
@@ -79,13 +81,15 @@ class LossIT {
                 .flatMap(topic -> survivor.readAll(topic).stream())
                 .map(ConsumerRecord::key)
                 .collect(Collectors.toSet());
-        List<AcknowledgedWrites.Write> lost =
-                acknowledged.stream().filter(write -> !kept.contains(write.key())).toList();
+        List<AcknowledgedWrites.Write> lost = acknowledged.stream()
+                .filter(write -> !kept.contains(write.key()))
+                .toList();
         long fromMs = window.path("from_ms").asLong(Long.MAX_VALUE);
         assertThat(lost).as("round %d", round).allSatisfy(write -> {
             assertThat(write.acknowledgedMs()).isGreaterThanOrEqualTo(askedMs - predicted.asLong());
             assertThat(write.acknowledgedMs()).isGreaterThanOrEqualTo(fromMs);
-            assertThat(write.sentMs()).isLessThanOrEqualTo(window.path("until_ms").asLong());
+            assertThat(write.sentMs())
+                    .isLessThanOrEqualTo(window.path("until_ms").asLong());
         });
         long committed = survivor.offset(load.group(), AcknowledgedWrites.INPUT);
         assertThat(committed).isPositive();

@@ -40,7 +40,8 @@ class FreshnessBenchmark {
 
     @Test
     void ageAndCost(@TempDir Path dir) throws Exception {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().rttMs(60).internalPartitions(50).fullSpeed(true))) {
+        try (Sandbox sandbox = Sandbox.up(
+                dir, new SandboxOptions().rttMs(60).internalPartitions(50).fullSpeed(true))) {
             Crash.createTopic(sandbox, EAST, new NewTopic(TOPIC, PARTITIONS, (short) 3));
             try (Transfers transfers = new Transfers(sandbox, EAST, TOPIC, PARTITIONS, 10)) {
                 Thread.sleep(WARM_UP.toMillis());
@@ -58,7 +59,8 @@ class FreshnessBenchmark {
         Node controller = sandbox.west().controllers().get(0);
         Path metadata = Path.of(controller.logDir(), "__cluster_metadata-0");
         long begin = System.nanoTime() + TimeUnit.SECONDS.toNanos(4);
-        var written = CompletableFuture.supplyAsync(() -> watch(sandbox, EAST, begin), task -> new Thread(task).start());
+        var written =
+                CompletableFuture.supplyAsync(() -> watch(sandbox, EAST, begin), task -> new Thread(task).start());
         var copied = CompletableFuture.supplyAsync(() -> watch(sandbox, WEST, begin), task -> new Thread(task).start());
         long[] before = {size(metadata), Files.size(controller.output()), System.nanoTime()};
         Map<String, Long> onWriter = written.join();
@@ -115,10 +117,13 @@ class FreshnessBenchmark {
         Thread.sleep(WINDOW.toMillis());
         for (String cluster : List.of(EAST, WEST)) {
             Map<String, Double> used = new HashMap<>();
-            threadNanos(sandbox, cluster).forEach((thread, nanos) -> used.merge(
-                    thread.replaceAll("^\\S+ |[-0-9]+$", ""),
-                    (nanos - before.get(cluster.equals(EAST) ? 0 : 1).getOrDefault(thread, 0L)) / 3e6 / WINDOW.toSeconds(),
-                    Double::sum));
+            threadNanos(sandbox, cluster)
+                    .forEach((thread, nanos) -> used.merge(
+                            thread.replaceAll("^\\S+ |[-0-9]+$", ""),
+                            (nanos - before.get(cluster.equals(EAST) ? 0 : 1).getOrDefault(thread, 0L))
+                                    / 3e6
+                                    / WINDOW.toSeconds(),
+                            Double::sum));
             used.keySet().removeIf(name -> name.contains("Compiler"));
             print(
                     "idle broker of %s %.0f ms/s: %s",
@@ -136,12 +141,16 @@ class FreshnessBenchmark {
     private static Map<String, Long> threadNanos(Sandbox sandbox, String cluster) throws IOException {
         Map<String, Long> nanos = new HashMap<>();
         for (Node broker : sandbox.cluster(cluster).brokers()) {
-            try (Stream<Path> threads = Files.list(Path.of("/proc/" + sandbox.pid(broker.name()).orElseThrow(), "task"))) {
+            try (Stream<Path> threads =
+                    Files.list(Path.of("/proc/" + sandbox.pid(broker.name()).orElseThrow(), "task"))) {
                 for (Path thread : threads.toList()) {
                     if (Files.exists(thread)) {
                         nanos.put(
-                                thread.getFileName() + " " + Files.readString(thread.resolve("comm")).strip(),
-                                Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]));
+                                thread.getFileName() + " "
+                                        + Files.readString(thread.resolve("comm"))
+                                                .strip(),
+                                Long.parseLong(Files.readString(thread.resolve("schedstat"))
+                                        .split(" ", 2)[0]));
                     }
                 }
             }
@@ -159,7 +168,8 @@ class FreshnessBenchmark {
 
     private static String spread(List<Long> nanos) {
         assertThat(nanos).isNotEmpty();
-        List<Long> sorted = nanos.stream().sorted().map(TimeUnit.NANOSECONDS::toMillis).toList();
+        List<Long> sorted =
+                nanos.stream().sorted().map(TimeUnit.NANOSECONDS::toMillis).toList();
         return "p50 " + sorted.get(sorted.size() / 2) + " p99 " + sorted.get(sorted.size() * 99 / 100) + " ms";
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.transactions;
 
-import java.util.function.Consumer;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;

@@ -121,7 +121,8 @@ public final class WitnessServer implements AutoCloseable {
                 return Reply.of(ledger.tell(Packet.read(envelope.body(), TellWitness.class)));
             }
             if (ProtocolVersion.AskVersion.class.getSimpleName().equals(envelope.type())) {
-                return Reply.of(new ProtocolVersion(ProtocolVersion.LATEST, WitnessServer.class.getPackage().getImplementationVersion()));
+                return Reply.of(new ProtocolVersion(
+                        ProtocolVersion.LATEST, WitnessServer.class.getPackage().getImplementationVersion()));
             }
             throw Unsupported.by("witness", envelope.type(), "upgrade it");
         } catch (RuntimeException e) {

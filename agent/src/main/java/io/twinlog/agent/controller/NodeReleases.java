@@ -25,7 +25,8 @@ public final class NodeReleases {
     /** By node, such as "broker 101". */
     public static Map<String, String> of(ClusterImage nodes) {
         Map<String, String> releases = new LinkedHashMap<>();
-        new TreeMap<>(nodes.brokers()).forEach((id, node) -> releases.put("broker " + id, name(node.supportedFeatures())));
+        new TreeMap<>(nodes.brokers())
+                .forEach((id, node) -> releases.put("broker " + id, name(node.supportedFeatures())));
         new TreeMap<>(nodes.controllers())
                 .forEach((id, node) -> releases.put("controller " + id, name(node.supportedFeatures())));
         return releases;

@@ -79,7 +79,7 @@ public final class BeatFollower {
     public record Progress(
             @Nullable Long beatAgeMs,
             @Nullable Long offsetsAgeMs,
-           
+
             @Nullable String lastError) {}
 
     private final Standby standby;

@@ -98,15 +98,12 @@ final class Promotion {
                         Site.QUICK)
                 .thenCompose(quiet -> outlast(quiet.left()));
         CompletableFuture<Done> whole = job.sleep(LeaseRules.WAIT);
-        CompletableFuture<Done> standbys =
-                own.exceptionallyCompose(unknown -> whole)
-                        .applyToEither(whole, done -> done)
-                        .thenCompose(over -> whole.isDone() ? outlast(0) : completedFuture(over));
+        CompletableFuture<Done> standbys = own.exceptionallyCompose(unknown -> whole)
+                .applyToEither(whole, done -> done)
+                .thenCompose(over -> whole.isDone() ? outlast(0) : completedFuture(over));
         return job.timed("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
-                .thenCompose(witness -> job.timed(
-                        "lease_wait",
-                        () -> outlast(witness.left())
-                                .thenCompose(over -> standbys)));
+                .thenCompose(witness ->
+                        job.timed("lease_wait", () -> outlast(witness.left()).thenCompose(over -> standbys)));
     }
 
     /** @param leftMs of a grantor's last lease; negative once it has ended */

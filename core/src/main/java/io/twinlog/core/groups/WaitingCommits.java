@@ -1,12 +1,12 @@
 package io.twinlog.core.groups;
 
-import java.util.stream.Collectors;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Offset commits outside transactions, each waiting until a failover keeps all that was acknowledged before it. Else a

@@ -1,9 +1,9 @@
 package io.twinlog.core.report;
 
-import java.util.Objects;
 import io.twinlog.core.link.Phase;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,7 +13,7 @@ public record Problem(String code, boolean blocking, String text, String remedy)
     public static final String LINE_CUT = "line-cut";
 
     /** Who takes writes comes first, and then what blocks a failover. */
-    public static final Comparator<Problem> WORST_FIRST = Comparator.comparing(
-                    (Problem problem) -> !problem.code().equals(NO_WRITER) && !problem.code().equals(LINE_CUT))
+    public static final Comparator<Problem> WORST_FIRST = Comparator.comparing((Problem problem) ->
+                    !problem.code().equals(NO_WRITER) && !problem.code().equals(LINE_CUT))
             .thenComparing(problem -> !problem.blocking());
 }

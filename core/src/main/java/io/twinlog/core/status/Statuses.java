@@ -1,9 +1,5 @@
 package io.twinlog.core.status;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
@@ -12,8 +8,11 @@ import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

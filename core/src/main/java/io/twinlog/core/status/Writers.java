@@ -51,7 +51,10 @@ public final class Writers {
         if (peer != null) {
             return peer.phase().takesWrites() && !hasNoLease()
                     ? Optional.empty()
-                    : none(true, "the other cluster " + describe(peer), "See the problems below, or wait for the flip.");
+                    : none(
+                            true,
+                            "the other cluster " + describe(peer),
+                            "See the problems below, or wait for the flip.");
         }
         Order order = link.state().order();
         if (link.phase() == Phase.FENCED

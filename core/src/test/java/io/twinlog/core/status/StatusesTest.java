@@ -3,20 +3,20 @@ package io.twinlog.core.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.twinlog.core.store.Json;
-import io.twinlog.core.report.Problem;
-import io.twinlog.core.link.NameFilter;
-import io.twinlog.core.link.LinkSpec;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.beat.KeptUntil;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.PartitionLag;
+import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.Fixtures;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +127,8 @@ class StatusesTest {
         ObjectNode misspelt = Json.TEXT.valueToTree(all);
         misspelt.putPOJO("topics", new NameFilter(List.of("payments,debits"), List.of()));
         Link link = Fixtures.link(Json.read(Json.write(misspelt), LinkSpec.class), Phase.FOLLOWING);
-        var protocol = new Steps.ProtocolView(link, true, new LinkState(1, Phase.WRITING, 1), List.of(), List.of(), null);
+        var protocol =
+                new Steps.ProtocolView(link, true, new LinkState(1, Phase.WRITING, 1), List.of(), List.of(), null);
 
         assertThat(Statuses.of("here", protocol, List.of(), NOTHING, NOTHING, Map.of("a", "0.3.0", "b", "0.3.1"))
                         .problems())
