@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import kafka.server.ControllerApis;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -64,6 +65,15 @@ final class ControllerAdvice {
             if (AgentFeature.needsSnapshot(delta)) {
                 bytes = Math.min(limit, Long.MAX_VALUE / 2);
             }
+        }
+    }
+
+    static final class Operation {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.Argument(0) String name,
+                @Advice.Argument(value = 2, readOnly = false, typing = Assigner.Typing.DYNAMIC) Object operation) {
+            operation = ControllerHooks.reviewed(name, operation);
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Offset commits outside transactions, each waiting until a failover keeps all that was acknowledged before it. Else a
@@ -51,5 +52,6 @@ public final class WaitingCommits {
             }
         });
         waiting.values().removeIf(List::isEmpty);
+        ledger.withheld(waiting.keySet().stream().map(Key::group).collect(Collectors.toSet()));
     }
 }
