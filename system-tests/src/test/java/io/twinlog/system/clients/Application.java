@@ -81,8 +81,8 @@ final class Application implements AutoCloseable {
             output.lines()
                     .map(line -> List.of(line.split(" ")))
                     .filter(words -> words.size() > 1 && words.get(0).matches("\\d{13}"))
-                    .forEach(words -> note(
-                            new Line(Long.parseLong(words.get(0)), words.get(1), words.subList(2, words.size()))));
+                    .forEach(words ->
+                            note(new Line(Long.parseLong(words.get(0)), words.get(1), words.subList(2, words.size()))));
         } catch (IOException | UncheckedIOException e) {
             // Closing the application closes its output too.
             process.destroyForcibly();

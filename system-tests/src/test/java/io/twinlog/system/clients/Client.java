@@ -60,11 +60,16 @@ enum Client {
                 switch (this) {
                     case LIBRDKAFKA -> python("application.py");
                     case KAFKA_PYTHON, AIOKAFKA -> python(OLDER_PYTHON, application() + "_application.py");
-                    case KAFKAJS -> List.of("node", NODE.resolve("application.js").toString());
+                    case KAFKAJS ->
+                        List.of("node", NODE.resolve("application.js").toString());
                     case JAVA_3_9, JAVA_3_4, JAVA_2_8 ->
-                        java(String.join(File.pathSeparator, MODULE.resolve("target/test-classes").toString(),
-                                MODULE.resolve("target/older-clients/" + application() + ".jar").toString(),
-                                MODULE.resolve("target/older-clients/slf4j-api.jar").toString()));
+                        java(String.join(
+                                File.pathSeparator,
+                                MODULE.resolve("target/test-classes").toString(),
+                                MODULE.resolve("target/older-clients/" + application() + ".jar")
+                                        .toString(),
+                                MODULE.resolve("target/older-clients/slf4j-api.jar")
+                                        .toString()));
                     case JAVA, JAVA_CONSUMER_PROTOCOL -> java(System.getProperty("java.class.path"));
                 });
         command.addAll(List.of(application(), "bootstrap.servers=" + bootstrapServers));

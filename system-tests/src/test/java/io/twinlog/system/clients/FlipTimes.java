@@ -53,7 +53,10 @@ class FlipTimes {
         command.run();
         System.out.printf("%s: the command took %d ms%n", name, System.currentTimeMillis() - start);
         fleet.awaitWork();
-        fleet.applications.values().forEach(one -> assertThat(one.lines("failed")).as("%s", one.client).isEmpty());
+        fleet.applications
+                .values()
+                .forEach(one ->
+                        assertThat(one.lines("failed")).as("%s", one.client).isEmpty());
         Thread.sleep(Math.max(0, start + WATCHED.toMillis() - System.currentTimeMillis()));
         for (Application application : fleet.applications.values()) {
             System.out.printf(
