@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.link.EpochBands;
+import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Address;
@@ -50,7 +52,12 @@ final class Absences {
      */
     record Note(int band, List<Past> logs, boolean emptied) {}
 
-    record Past(PartitionId partition, Lineage lineage) {}
+    /** @param belowEpoch the lineage also describes all that the epochs below this one wrote */
+    record Past(PartitionId partition, Lineage lineage, int belowEpoch) {
+        Past(PartitionId partition, Lineage lineage) {
+            this(partition, lineage, 0);
+        }
+    }
 
     /** This broker's notes in a view, one for each partition. */
     private record Mine(LinkView view, Map<PartitionId, List<Note>> byPartition) {}
@@ -71,23 +78,30 @@ final class Absences {
                                     .contains(leader.id()))
                             .toList());
         }
-        store(link, absent, past, logs -> new Note(band, logs, false));
+        store(link, absent, leader -> new Past(leader.id(), past.apply(leader)), logs -> new Note(band, logs, false));
     }
 
     /** Blocks until these followers of each leader have a note that its log was emptied. */
     void noteEmptied(Link link, Map<Leader, List<Integer>> absent) {
-        store(link, absent, leader -> new Lineage(0, 0, List.of()), logs -> new Note(0, logs, true));
+        store(link, absent, leader -> new Past(leader.id(), new Lineage(0, 0, List.of())), logs -> new Note(0, logs, true));
+    }
+
+    /** Blocks until every follower has a note: one that is in sync now may be dead, and never truncate. */
+    void noteTruncated(Link link, Map<Leader, Past> sources) {
+        Map<Leader, List<Integer>> followers = new HashMap<>();
+        sources.keySet().forEach(leader -> followers.put(leader, leader.followers()));
+        store(link, followers, leader -> Objects.requireNonNull(sources.get(leader)), logs -> new Note(0, logs, false));
     }
 
     private void store(
             Link link,
             Map<Leader, List<Integer>> absent,
-            Function<Leader, Lineage> past,
+            Function<Leader, Past> past,
             Function<List<Past>, Note> note) {
         Map<Integer, List<Past>> byFollower = new TreeMap<>();
         absent.forEach((leader, followers) -> followers.forEach(follower -> byFollower
                 .computeIfAbsent(follower, id -> new ArrayList<>())
-                .add(new Past(leader.id(), past.apply(leader)))));
+                .add(past.apply(leader))));
         Map<String, String> attachments = new HashMap<>();
         byFollower.forEach((follower, logs) ->
                 attachments.put(StateCodec.NOTES + follower + "." + UUID.randomUUID(), Json.write(note.apply(logs))));
@@ -173,14 +187,16 @@ final class Absences {
         Lineage own = Logs.lineage(log);
         long keepBelow = own.end();
         for (Note note : notes) {
-            // With records of the note's band, it has followed a later leader.
-            if (!note.emptied() && own.startOfBand(note.band()) == own.end()) {
-                keepBelow = Math.min(keepBelow, own.sharedEnd(note.logs().get(0).lineage()));
+            Past past = note.logs().get(0);
+            int belowEpoch = Math.max(EpochBands.firstEpoch(note.band()), past.belowEpoch());
+            // With records of a later epoch, it has followed a later leader.
+            if (!note.emptied() && own.position(own.end()).leaderEpoch() < belowEpoch) {
+                keepBelow = Math.min(keepBelow, own.sharedEnd(past.lineage()));
             }
         }
         if (keepBelow < own.end()) {
             LOG.warn(
-                    "{} missed a flip, and drops offsets {} to {} before it leads",
+                    "{} missed a truncation, and drops offsets {} to {} before it leads",
                     log.topicPartition(),
                     keepBelow,
                     own.end());

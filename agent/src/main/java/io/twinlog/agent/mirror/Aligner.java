@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.PartitionId;
+import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.core.Futures;
@@ -64,6 +67,18 @@ final class Aligner {
             return alignment.restart() == Restart.SOURCE_CLEANED || alignment.restart() == Restart.COPY_CLEANED;
         }
 
+        /**
+         * Followers truncate only to where their leader now begins, and would keep the suffix below that, behind a log
+         * start that a crash can lose. So the log first starts again where the suffix did, and passes the gap later.
+         */
+        boolean dropsSuffixOnly() {
+            return alignment.restart() == Restart.GAP && hasSuffix();
+        }
+
+        boolean passesGap() {
+            return alignment.restart() == Restart.GAP && !hasSuffix();
+        }
+
         boolean changesLog() {
             return alignment.keepBelow() < own.end() || alignment.restart() != Restart.NONE;
         }
@@ -124,6 +139,12 @@ final class Aligner {
             if (source == null) {
                 throw new NoAnswer("its leader on the writer is not ready");
             }
+            if (source.damagedNear() != null) {
+                copy.compaction.aligned();
+                copy.postpone(Copy.Trouble.fault("the log of the writer's broker " + route.leader()
+                        + " is corrupt near offset " + source.damagedNear()));
+                return;
+            }
             Plan plan = plan(
                     link,
                     copy,
@@ -133,13 +154,19 @@ final class Aligner {
                             copy.leader.log(),
                             cleanedBelow,
                             source.log().lineage().eras()));
-            (plan.changesLog() ? changes : aligned).add(plan);
+            if (plan.passesGap() && !copy.leader.followersReach(0)) {
+                copy.postpone(null);
+            } else {
+                (plan.changesLog() ? changes : aligned).add(plan);
+            }
         }));
         attach(link, aligned);
+        holdIfRestored(link, described.stamp(), changes);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
         List<Plan> saved = inParallel(
                 changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
+        noteForFollowers(link, saved);
         refills.begin(link, sourceEnds(saved.stream().filter(Plan::copiesAgain)));
         attach(
                 link,
@@ -147,6 +174,49 @@ final class Aligner {
                         .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
                         .toList());
         owner.wake();
+    }
+
+    /** Takes out the plans that would drop records for a writer whose metadata has gone back. */
+    private void holdIfRestored(Link link, long writersStamp, List<Plan> changes) {
+        List<Plan> dropping =
+                changes.stream().filter(plan -> !plan.own().isEmpty()).toList();
+        Set<PartitionId> ids =
+                dropping.stream().map(plan -> plan.copy().sharedId()).collect(Collectors.toSet());
+        if (!ids.isEmpty() && !broker.service(Restores.class).mayDrop(link, writersStamp, ids)) {
+            changes.removeIf(plan -> !plan.own().isEmpty());
+            dropping.forEach(plan -> plan.copy()
+                    .postpone(new Copy.Trouble(
+                            Copy.Trouble.Kind.RESTORED,
+                            "the restored writer lacks offsets " + plan.alignment().keepBelow() + " to "
+                                    + plan.own().end())));
+        }
+    }
+
+    /** A follower that misses a change must not bring back what it dropped. A rejoin has notes of its own. */
+    private void noteForFollowers(Link link, List<Plan> plans) {
+        Map<Leader, List<Integer>> missingGap = new HashMap<>();
+        Map<Leader, Absences.Past> truncating = new HashMap<>();
+        for (Plan plan : plans) {
+            Leader leader = plan.copy().leader;
+            if (reportsGap(link, plan)) {
+                missingGap.put(leader, leader.absentFollowers());
+            } else if (plan.hasSuffix() && !isRejoin(link) && broker.protocolWith(link) >= ProtocolVersion.THIRD) {
+                truncating.put(
+                        leader,
+                        new Absences.Past(
+                                leader.id(),
+                                plan.source().log().lineage(),
+                                plan.route().sourceEpoch()));
+            }
+        }
+        Absences absences = broker.service(Mirror.class).absences;
+        absences.noteEmptied(link, missingGap);
+        absences.noteTruncated(link, truncating);
+    }
+
+    /** What the writer had deleted before the link was made is no gap. */
+    private static boolean reportsGap(Link link, Plan plan) {
+        return plan.passesGap() && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING || isRejoin(link));
     }
 
     private static boolean isRejoin(Link link) {
@@ -162,7 +232,7 @@ final class Aligner {
         Alignment.Log theirs = new Alignment.Log(
                 source.log().lineage(),
                 copy.compaction.cleanedBelow(route.leader(), source.log()),
-                Math.min(source.log().conflict(), copy.conflict()));
+                source.log().conflict());
         Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cut());
         if (alignment.restart() == Restart.NONE
                 && alignment.keepBelow() > own.lineage().start()
@@ -275,7 +345,6 @@ final class Aligner {
         for (Plan plan : plans) {
             Leader leader = plan.copy().leader;
             long keepBelow = plan.alignment().keepBelow();
-            Restart restart = plan.alignment().restart();
             if (plan.copy().shadow != null) {
                 continue;
             }
@@ -284,8 +353,7 @@ final class Aligner {
                         Losses.Kind.TRUNCATION,
                         leader.range(keepBelow, plan.own().end()));
             }
-            // What the writer had deleted before the link was made is no gap.
-            if (restart == Restart.GAP && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING)) {
+            if (reportsGap(link, plan)) {
                 add.accept(Losses.Kind.GAP, leader.range(keepBelow, plan.sourceStart()));
             } else if (plan.copiesAgain()) {
                 add.accept(Losses.Kind.RECOPY, leader.range(plan.own().start(), keepBelow));
@@ -304,6 +372,8 @@ final class Aligner {
                 () -> {
                     if (plan.alignment().restart() == Restart.NONE) {
                         leader.truncate(plan.alignment().keepBelow());
+                    } else if (plan.dropsSuffixOnly()) {
+                        leader.restart(plan.alignment().keepBelow());
                     } else {
                         leader.restart(plan.sourceStart());
                     }
@@ -319,7 +389,7 @@ final class Aligner {
         // The new epoch also shows this broker its own note of a refill.
         if (applied && (plan.copiesAgain() || (plan.hasSuffix() && copy.shadow == null))) {
             copy.truncated();
-        } else if (!applied) {
+        } else if (!applied || plan.dropsSuffixOnly()) {
             copy.postpone(null);
         }
     }

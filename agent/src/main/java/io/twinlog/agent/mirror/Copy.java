@@ -2,13 +2,10 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Detour;
 import io.twinlog.core.mirror.LagClock;
-import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.mirror.SourceCompaction;
 import io.twinlog.core.report.PartitionLag;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.TopicPartition;
@@ -56,7 +53,6 @@ final class Copy {
     /** The log's end when the source was last heard. */
     private long heardAt;
 
-    private volatile long conflict = Alignment.Log.NO_CONFLICT;
 
     private volatile boolean doubted;
 
@@ -66,7 +62,9 @@ final class Copy {
             /** Ends by itself once the other side is well. */
             SOURCE,
             /** Needs an operator. */
-            FAULT
+            FAULT,
+            /** Needs an operator to choose between the two copies. */
+            RESTORED
         }
 
         static Trouble source(String detail) {
@@ -126,7 +124,6 @@ final class Copy {
     synchronized void attach(Tap aligned) {
         tap = aligned;
         doubted = shadow == null && aligned.source().inDoubt();
-        conflict = Alignment.Log.NO_CONFLICT;
         compaction.aligned();
         state = State.FETCHING;
         long now = System.nanoTime();
@@ -159,18 +156,6 @@ final class Copy {
         }
     }
 
-    /** The source's batches do not fit this log, although the epochs agree. So the whole last epoch is in doubt. */
-    void contradicted() {
-        List<Lineage.Era> eras = Logs.lineage(leader.log()).eras();
-        conflict = eras.isEmpty()
-                ? leader.log().logStartOffset()
-                : eras.get(eras.size() - 1).start();
-    }
-
-    long conflict() {
-        return conflict;
-    }
-
     synchronized void truncated() {
         state = State.TRUNCATED;
     }
@@ -195,7 +180,7 @@ final class Copy {
         state = State.WAITING;
         owner.unsettle();
         retryAtNanos =
-                System.nanoTime() + (why != null && why.kind() == Trouble.Kind.FAULT ? FAULT_RETRY_NANOS : retryNanos);
+                System.nanoTime() + (why != null && why.kind() != Trouble.Kind.SOURCE ? FAULT_RETRY_NANOS : retryNanos);
         retryNanos = Math.max(FIRST_RETRY_NANOS, Math.min(retryNanos * 2, LAST_RETRY_NANOS));
     }
 

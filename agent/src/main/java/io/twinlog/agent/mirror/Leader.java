@@ -241,10 +241,14 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
                 .map(Replica::stateSnapshot);
     }
 
+    List<Integer> followers() {
+        return List.copyOf(Internals.followers(partition).keySet());
+    }
+
     /** The followers that have not shown that they hold a prefix of this log. */
     List<Integer> absentFollowers() {
         Set<Integer> inSync = partition.partitionState().isr();
-        return Internals.followers(partition).keySet().stream()
+        return followers().stream()
                 .filter(follower -> !inSync.contains(follower))
                 .toList();
     }

@@ -66,6 +66,12 @@ final class MirrorHealth {
                             "A failover could not open " + summary(shortened) + ", which is being copied again.",
                             "Wait for it to catch up."));
         }
+        List<String> held = troubles.get(Copy.Trouble.Kind.RESTORED);
+        if (held != null) {
+            report.problems()
+                    .add(new Problem(
+                            "copies-differ", true, "The standby keeps " + summary(held) + ".", Restores.REMEDY));
+        }
         List<String> faults = troubles.get(Copy.Trouble.Kind.FAULT);
         if (faults != null) {
             report.problems()

@@ -44,7 +44,18 @@ final class Sources {
     Sources(Broker broker, LinkSpec link, Set<String> names) {
         this.broker = broker;
         this.link = link;
-        MetadataResponse response = broker.network()
+        MetadataResponse response = metadata(broker, link, names);
+        response.brokers().forEach(node -> brokers.put(node.id(), Endpoint.of(node)));
+        for (var topic : response.data().topics()) {
+            topics.put(topic.name(), topic);
+            topic.partitions()
+                    .forEach(partition ->
+                            partitions.put(new TopicPartition(topic.name(), partition.partitionIndex()), partition));
+        }
+    }
+
+    private static MetadataResponse metadata(Broker broker, LinkSpec link, Set<String> names) {
+        return broker.network()
                 .peer(Address.peer(link))
                 .withBroker(
                         TIMEOUT,
@@ -57,13 +68,6 @@ final class Sources {
                             }
                             return answer;
                         }));
-        response.brokers().forEach(node -> brokers.put(node.id(), Endpoint.of(node)));
-        for (var topic : response.data().topics()) {
-            topics.put(topic.name(), topic);
-            topic.partitions()
-                    .forEach(partition ->
-                            partitions.put(new TopicPartition(topic.name(), partition.partitionIndex()), partition));
-        }
     }
 
     /**
@@ -108,7 +112,7 @@ final class Sources {
 
     /** @param routes all to one broker, each with the local leader that asks */
     <T> SourceLogs.Described describe(Map<T, Route> routes, Function<T, Leader> asker) {
-        return describe(broker, link, routes, asker);
+        return SharedPrefixes.prove(broker, link, routes, asker, describe(broker, link, routes, asker));
     }
 
     static <T> SourceLogs.Described describe(

@@ -70,7 +70,7 @@ final class Tap {
                 } else if (FetchResponse.isPreferredReplica(answer)) {
                     release(Copy.Trouble.fault(
                             "the writer's replica selector sends a reader without a rack to a follower"));
-                } else if (append((MemoryRecords) FetchResponse.recordsOrFail(answer))) {
+                } else if (append((MemoryRecords) FetchResponse.recordsOrFail(answer), answer.highWatermark())) {
                     copy.heard(answer.logStartOffset(), answer.highWatermark());
                     copy.succeeded();
                     copy.followStart();
@@ -84,15 +84,22 @@ final class Tap {
     }
 
     /** Appends the whole batches, in chunks that fit a segment, and returns whether none was left out. */
-    private boolean append(MemoryRecords records) {
+    private boolean append(MemoryRecords records, long highWatermark) {
         int segmentBytes = copy.leader.log().config().segmentSize();
         int from = 0;
         int to = 0;
         long base = -1;
         long next = copy.leader.log().logEndOffset();
-        for (RecordBatch batch : records.batches()) {
-            if (copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
-                return false;
+        boolean whole = true;
+        var batches = records.batchIterator();
+        while (batches.hasNext()) {
+            RecordBatch batch = batches.next();
+            // The next alignment finds out whether compaction or damage is the cause.
+            if (batch.lastOffset() >= highWatermark
+                    || (batches.hasNext() && !BatchHeaders.inOrder(batch, batches.peek()))
+                    || copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
+                whole = false;
+                break;
             }
             if (to > from
                     && (to - from + batch.sizeInBytes() > segmentBytes
@@ -106,7 +113,7 @@ final class Tap {
             to += batch.sizeInBytes();
             next = batch.nextOffset();
         }
-        return to == from || appendChunk(records.slice(from, to - from), next);
+        return (to == from || appendChunk(records.slice(from, to - from), next)) && whole;
     }
 
     private boolean appendChunk(MemoryRecords chunk, long next) {
@@ -119,10 +126,7 @@ final class Tap {
             // The source's log starts inside its first batch.
             leader.exclusive(copy::mayChange, () -> leader.restart(base));
         } else if (base < end) {
-            // A whole batch below the end is only a repeat: the source could not move the session on.
-            if (straddles) {
-                copy.contradicted();
-            }
+            // A repeat, if the source could not move the session on. The next alignment finds any other cause.
             return false;
         }
         leader.shared(copy::mayChange, () -> {

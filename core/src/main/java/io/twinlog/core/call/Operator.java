@@ -58,6 +58,9 @@ public interface Operator {
     /** To the standby: drops its copy of a topic that the writer deleted, and copies the new one if there is one. */
     record AcceptDeletion(@Nullable String link, String topic) implements Call<Done> {}
 
+    /** To a writer that was restored from a backup: its records stand, and the standby drops what it has beyond them. */
+    record AcceptRestore(@Nullable String link) implements Call<Done> {}
+
     /**
      * Starts a flip, or joins the one under way.
      *

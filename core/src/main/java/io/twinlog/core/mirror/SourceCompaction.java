@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SourceCompaction {
     private @Nullable Origin origin;
     private long overtakenAt;
+    private int lastSource = -1;
 
     /** The replica from which the log was copied from nothing, as it was then. */
     private record Origin(int broker, long cleanedBelow, long end) {}
@@ -23,6 +24,11 @@ public final class SourceCompaction {
 
     /** For an alignment: the copy must start again if it ends below this offset. */
     public synchronized long cleanedBelow(int sourceBroker, Alignment.Log source) {
+        // A hole in one replica may be damage, and says nothing of another.
+        if (lastSource >= 0 && lastSource != sourceBroker) {
+            overtakenAt = 0;
+        }
+        lastSource = sourceBroker;
         if (origin != null && (origin.broker() != sourceBroker || origin.cleanedBelow() != source.cleanedBelow())) {
             origin = null;
         }

@@ -84,6 +84,7 @@ class SecurityIT {
             "StartFlip",
             "ContinueAlone",
             "AcceptDeletion",
+            "AcceptRestore",
             "PurgeQuarantine",
             "NoteReplay");
 

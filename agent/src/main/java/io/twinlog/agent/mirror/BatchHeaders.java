@@ -1,0 +1,103 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.core.mirror.BatchId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few batches of a log, in the order of its files. No checksum covers a batch's offset, length or epoch, so only its
+ * neighbours can show that one of those is damaged.
+ */
+final class BatchHeaders {
+    /** The batch that a copy has, the one that it needs, and the one that vouches for that. */
+    private static final int BATCHES = 3;
+
+    private final long from;
+    private final List<RecordBatch> batches = new ArrayList<>();
+    private boolean damaged;
+
+    private BatchHeaders(long from) {
+        this.from = from;
+    }
+
+    /** Reads from the batch that holds an offset, or else the next one. */
+    static BatchHeaders from(UnifiedLog log, long offset) {
+        // An append shows in the segment before it does in the log's end.
+        synchronized (Internals.lock(log)) {
+            BatchHeaders headers = new BatchHeaders(Math.max(offset, log.logStartOffset()));
+            try {
+                for (LogSegment segment : log.logSegments(headers.from, Long.MAX_VALUE)) {
+                    if (!headers.read(segment, log)) {
+                        break;
+                    }
+                }
+            } catch (CorruptRecordException e) {
+                headers.damaged = true;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return headers;
+        }
+    }
+
+    /** Returns whether more is needed. */
+    private boolean read(LogSegment segment, UnifiedLog log) throws IOException {
+        int position =
+                segment.baseOffset() < from ? segment.offsetIndex().lookup(from).position() : 0;
+        int lastEpoch = log.latestEpoch().orElse(Integer.MAX_VALUE);
+        for (RecordBatch batch : segment.log().batchesFrom(position)) {
+            position += batch.sizeInBytes();
+            if (!batches.isEmpty() || batch.lastOffset() >= from) {
+                damaged = batch.lastOffset() >= log.logEndOffset()
+                        || batch.partitionLeaderEpoch() > lastEpoch
+                        || (!batches.isEmpty() && !inOrder(batches.get(batches.size() - 1), batch));
+                batches.add(batch);
+                if (damaged || batches.size() == BATCHES) {
+                    return false;
+                }
+            }
+        }
+        damaged = position < segment.size();
+        return !damaged;
+    }
+
+    /** Whether one batch may follow another in a log. The old formats have no epoch. */
+    static boolean inOrder(RecordBatch earlier, RecordBatch later) {
+        return later.baseOffset() > earlier.lastOffset()
+                && (later.magic() < RecordBatch.MAGIC_VALUE_V2
+                        || later.partitionLeaderEpoch() >= earlier.partitionLeaderEpoch());
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    /** Null if no batch holds the offset, or if it has an old format, which compaction may convert. */
+    static @Nullable BatchId idAt(UnifiedLog log, long offset) {
+        return from(log, offset).idAt(offset);
+    }
+
+    @Nullable
+    BatchId idAt(long offset) {
+        if (batches.isEmpty() || offset < from || batches.get(0).magic() < RecordBatch.MAGIC_VALUE_V2) {
+            return null;
+        }
+        RecordBatch batch = batches.get(0);
+        boolean rewritten = Logs.holeEnd(batch) > batch.baseOffset()
+                || batch.deleteHorizonMs().isPresent();
+        BatchId id = new BatchId(
+                batch.baseOffset(),
+                batch.lastOffset(),
+                batch.producerId(),
+                batch.baseSequence(),
+                rewritten ? BatchId.REWRITTEN : batch.checksum());
+        return id.holds(offset) ? id : null;
+    }
+}

@@ -1,0 +1,22 @@
+package io.twinlog.core.mirror;
+
+/**
+ * What tells one batch from another that has its offsets and its epoch.
+ *
+ * @param checksum {@link #REWRITTEN} if compaction may have changed it; the other fields survive that
+ */
+public record BatchId(long baseOffset, long lastOffset, long producerId, int baseSequence, long checksum) {
+    public static final long REWRITTEN = -1;
+
+    public boolean holds(long offset) {
+        return baseOffset <= offset && offset <= lastOffset;
+    }
+
+    public boolean matches(BatchId other) {
+        return baseOffset == other.baseOffset
+                && lastOffset == other.lastOffset
+                && producerId == other.producerId
+                && baseSequence == other.baseSequence
+                && (checksum == other.checksum || checksum == REWRITTEN || other.checksum == REWRITTEN);
+    }
+}
