@@ -112,11 +112,15 @@ record ReplicaFiles(Path folder) {
 
     /** Flips the bits of one byte in the first segment. */
     void flipByte(long position) throws IOException {
+        flipBits(position, 0xFF);
+    }
+
+    void flipBits(long position, int mask) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(firstSegment().toFile(), "rw")) {
             file.seek(position);
             int old = file.read();
             file.seek(position);
-            file.write(~old);
+            file.write(old ^ mask);
         }
     }
 }

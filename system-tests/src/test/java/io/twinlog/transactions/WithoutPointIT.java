@@ -12,8 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WithoutPointIT {
     @Test
     void theCrashTearsTransactions(@TempDir Path dir) throws Exception {
-        try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().jvmOption("-Dtwinlog.test.withoutRecoveryPoint=true"))) {
+        SandboxOptions options = new SandboxOptions().jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
+        try (Sandbox sandbox = Sandbox.up(dir, options)) {
             Crash.of(sandbox, Sandbox.EAST, "transfers");
 
             sandbox.twinlog(Sandbox.WEST, "failover");

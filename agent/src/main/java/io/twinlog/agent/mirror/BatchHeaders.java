@@ -51,12 +51,10 @@ final class BatchHeaders {
     private boolean read(LogSegment segment, UnifiedLog log) throws IOException {
         int position =
                 segment.baseOffset() < from ? segment.offsetIndex().lookup(from).position() : 0;
-        int lastEpoch = log.latestEpoch().orElse(Integer.MAX_VALUE);
         for (RecordBatch batch : segment.log().batchesFrom(position)) {
             position += batch.sizeInBytes();
             if (!batches.isEmpty() || batch.lastOffset() >= from) {
                 damaged = batch.lastOffset() >= log.logEndOffset()
-                        || batch.partitionLeaderEpoch() > lastEpoch
                         || (!batches.isEmpty() && !inOrder(batches.get(batches.size() - 1), batch));
                 batches.add(batch);
                 if (damaged || batches.size() == BATCHES) {
@@ -75,8 +73,8 @@ final class BatchHeaders {
                         || later.partitionLeaderEpoch() >= earlier.partitionLeaderEpoch());
     }
 
-    boolean isDamaged() {
-        return damaged;
+    boolean isDamaged(int leaderEpoch) {
+        return damaged || batches.stream().anyMatch(batch -> batch.partitionLeaderEpoch() > leaderEpoch);
     }
 
     /** Null if no batch holds the offset, or if it has an old format, which compaction may convert. */

@@ -78,7 +78,7 @@ public final class Restores {
     }
 
     /** 0 until the first of the link's generation is stored. */
-    static long stamp(LinkView view, Link link) {
+    public static long stamp(LinkView view, Link link) {
         String prefix = prefix(STAMP, link);
         return names(view, link, prefix)
                 .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))

@@ -133,7 +133,7 @@ final class SourceLogs {
                 cut,
                 inDoubt,
                 headers.idAt(shared - 1),
-                headers.isDamaged() ? Long.valueOf(shared) : null);
+                headers.isDamaged(leader.localEpoch()) ? Long.valueOf(shared) : null);
     }
 
     private Identified identify(IdentifyBatches call) {

@@ -17,7 +17,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.LoggerFactory;
 
 /** Finds the transactions that a truncation will take the commit from, so that they can be recorded before it. */
-final class UndoneCommits {
+public final class UndoneCommits {
     private final UnifiedLog log;
     private final Map<Long, AbortedTransaction> open = new TreeMap<>();
 
@@ -55,6 +55,19 @@ final class UndoneCommits {
         if (committing.isEmpty()) {
             return List.of();
         }
+        readUpTo(offset);
+        open.keySet().retainAll(committing);
+        return List.copyOf(open.values());
+    }
+
+    /** Whether a producer has a transaction open just before an offset. Reads from the last producer snapshot. */
+    public static boolean isOpenAt(UnifiedLog log, long producer, long offset) {
+        UndoneCommits reader = new UndoneCommits(log);
+        reader.readUpTo(offset);
+        return reader.open.containsKey(producer);
+    }
+
+    private void readUpTo(long offset) {
         Logs.scan(log, loadSnapshot(offset), offset, batch -> {
             if (batch.isControlBatch()) {
                 open.remove(batch.producerId());
@@ -62,8 +75,6 @@ final class UndoneCommits {
                 begin(batch.producerId(), batch.producerEpoch(), batch.baseOffset());
             }
         });
-        open.keySet().retainAll(committing);
-        return List.copyOf(open.values());
     }
 
     /** The producers whose first marker from an offset on is a commit. */

@@ -36,10 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies each link's usable point to this broker's replicas, leaders and followers alike. */
 final class ReplicaCoverage implements Coverage {
-    /** For tests that show what the point prevents: every marker that has arrived counts as covered. */
-    private static final boolean WITHOUT_POINT = Boolean.getBoolean("twinlog.test.withoutRecoveryPoint");
-
-    private static final Mark EVERYTHING = new Mark(Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
     private static final Duration TIDY_PAUSE = Duration.ofMillis(500);
 
     /** @param era stays the same object while marks only rise, which is until a link or a point's generation changes */
@@ -82,12 +78,12 @@ final class ReplicaCoverage implements Coverage {
 
     @Override
     public boolean coversCommit(Link link, PartitionId shadow, long producerId, long offset, int leaderEpoch) {
-        return WITHOUT_POINT || point(link).markOfLane(shadow, producerId).covers(offset, leaderEpoch);
+        return point(link).markOfLane(shadow, producerId).covers(offset, leaderEpoch);
     }
 
     @Override
     public boolean coversEveryCommit(Link link, PartitionId shadow, long offset, int leaderEpoch) {
-        return WITHOUT_POINT || point(link).markOfAllLanes(shadow).covers(offset, leaderEpoch);
+        return point(link).markOfAllLanes(shadow).covers(offset, leaderEpoch);
     }
 
     /** The link's point as the broker's latest view has it. */
@@ -198,9 +194,6 @@ final class ReplicaCoverage implements Coverage {
     private Mark mark(Link link, PartitionId partition) {
         StoredPoint point = point(link);
         Mark mark = point.mark(partition);
-        if (WITHOUT_POINT && !Layout.isLog(partition)) {
-            return EVERYTHING;
-        }
         // A partition that is cut late belongs to the generation before the one that its link writes.
         int followed = link.state().localBand() - 1;
         if (point.generation() != followed && !Layout.isLog(partition)) {

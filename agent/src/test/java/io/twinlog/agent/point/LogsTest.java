@@ -2,6 +2,7 @@ package io.twinlog.agent.point;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import io.twinlog.agent.WithLog;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -15,13 +16,15 @@ class LogsTest extends WithLog {
     private static final SimpleRecord RECORD = new SimpleRecord(new byte[1]);
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 62, 63, 64, 1_000})
+    @ValueSource(ints = {0, 62, 63, 64, 1_000, 1_100_000})
     void theCutIsAtTheFirstMarkerThatCommitsRecordsHoweverFarBackTheyLie(int plainRecords) {
         write(1);
         long first = commit(1);
         write(2);
-        for (int i = 0; i < plainRecords; i++) {
-            log.appendAsFollower(MemoryRecords.withRecords(log.logEndOffset(), Compression.NONE, 0, RECORD), 0);
+        int perBatch = plainRecords > 1_000 ? 1_000 : 1;
+        SimpleRecord[] batch = Collections.nCopies(perBatch, RECORD).toArray(SimpleRecord[]::new);
+        for (int i = 0; i < plainRecords; i += perBatch) {
+            log.appendAsFollower(MemoryRecords.withRecords(log.logEndOffset(), Compression.NONE, 0, batch), 0);
         }
         long repeat = commit(1);
         commit(3);
