@@ -10,7 +10,6 @@ import io.twinlog.core.Refusal;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -31,10 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class Weaver implements ClassFileTransformer {
     private final KafkaRelease files = KafkaRelease.onClassPath();
     private final TypePool types = TypePool.Default.WithLazyResolution.of(files);
-    private final Map<String, List<Hook>> hooks =
-            Arrays.stream(Hook.values()).collect(Collectors.groupingBy(this::target));
+    private final Map<String, List<Hook>> hooks;
 
-    private Weaver() {}
+    private Weaver() {
+        this(List.of(Hook.values()));
+    }
+
+    Weaver(List<Hook> woven) {
+        hooks = woven.stream().collect(Collectors.groupingBy(this::target));
+    }
 
     public static void install(Instrumentation instrumentation) {
         Weaver weaver = new Weaver();

@@ -130,7 +130,7 @@ final class LinkMirror {
     }
 
     /** Returns whether there was nothing to do. */
-    private boolean tend(Link link) {
+    boolean tend(Link link) {
         long now = System.nanoTime();
         throttle.setLimit(link.spec().throttleBytesPerSecond(), now);
         if (leadersChanged.getAndSet(false)) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.agent.call.Threads;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
@@ -61,7 +62,7 @@ public final class TestBroker {
     public static final TopicPartition PARTITION = new TopicPartition("topic", 0);
     public static final Uuid TOPIC_ID = Uuid.randomUuid();
 
-    public final Broker broker = blank(Broker.class);
+    public final Broker broker;
     public final ReplicaManager replicas;
     public final QuotaFactory.QuotaManagers quotas;
     public final List<File> directories;
@@ -106,7 +107,20 @@ public final class TestBroker {
                         new Class<?>[] {AlterPartitionManager.class},
                         (self, method, arguments) -> null))
                 .build();
+        broker = around(config, replicas);
+    }
+
+    /** A broker whose registration has the epoch 0, and whose calls run on the caller's thread. */
+    public static Broker around(KafkaConfig config, ReplicaManager replicas) {
+        Broker broker = blank(Broker.class);
         BrokerServer server = blank(BrokerServer.class);
+        BrokerLifecycleManager lifecycle = blank(BrokerLifecycleManager.class);
+        set(lifecycle, "state", BrokerState.RUNNING);
+        set(server, "lifecycleManager", lifecycle);
+        set(server, "logManager", replicas.logManager());
+        set(broker, "applying", new Object());
+        set(broker, "threads", blank(Threads.class));
+        set(broker, "network", blank(BrokerNetwork.class));
         set(server, "config", config);
         set(server, "_replicaManager", replicas);
         set(broker, "server", server);
@@ -115,6 +129,11 @@ public final class TestBroker {
         set(broker, "calls", new CallServer("cluster", Runnable::run));
         set(broker, "requests", new Requests(null, broker.calls()));
         set(broker, "health", new Health(broker));
+        return broker;
+    }
+
+    public static void apply(Broker broker, MetadataImage image) {
+        set(broker, "view", new LinkView(image, broker.view()));
     }
 
     /** A link of all topics, on its standby. */
@@ -179,9 +198,7 @@ public final class TestBroker {
 
     /** The step of a shutdown that comes before Kafka closes anything. */
     public void beginShutdown() {
-        BrokerLifecycleManager lifecycle = blank(BrokerLifecycleManager.class);
-        set(lifecycle, "state", BrokerState.SHUTTING_DOWN);
-        set(broker.server(), "lifecycleManager", lifecycle);
+        set(broker.server().lifecycleManager(), "state", BrokerState.SHUTTING_DOWN);
     }
 
     public void stop() throws InterruptedException, IOException {
@@ -204,7 +221,7 @@ public final class TestBroker {
         }));
     }
 
-    private static void set(Object target, String field, Object value) {
+    public static void set(Object target, String field, Object value) {
         Private.run(() -> {
             Private.field(target.getClass(), field).set(target, value);
             return target;
