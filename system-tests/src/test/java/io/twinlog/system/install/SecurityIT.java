@@ -86,7 +86,8 @@ class SecurityIT {
             "AcceptDeletion",
             "AcceptRestore",
             "PurgeQuarantine",
-            "NoteReplay");
+            "NoteReplay",
+            "NoteReplayRun");
 
     private static Sandbox sandbox;
     private static Security security;
