@@ -75,6 +75,10 @@ final class Aligner {
             return alignment.restart() == Restart.GAP && hasSuffix();
         }
 
+        Absences.Past sourcesPast() {
+            return new Absences.Past(copy.leader.id(), source.log().lineage(), route.sourceEpoch());
+        }
+
         boolean passesGap() {
             return alignment.restart() == Restart.GAP && !hasSuffix();
         }
@@ -193,26 +197,14 @@ final class Aligner {
         }
     }
 
-    /** A follower that misses a change must not bring back what it dropped. A rejoin has notes of its own. */
+    /** A follower that misses a truncation must not bring back what it dropped. A rejoin has notes of its own. */
     private void noteForFollowers(Link link, List<Plan> plans) {
-        Map<Leader, List<Integer>> missingGap = new HashMap<>();
-        Map<Leader, Absences.Past> truncating = new HashMap<>();
-        for (Plan plan : plans) {
-            Leader leader = plan.copy().leader;
-            if (reportsGap(link, plan)) {
-                missingGap.put(leader, leader.absentFollowers());
-            } else if (plan.hasSuffix() && !isRejoin(link) && broker.protocolWith(link) >= ProtocolVersion.THIRD) {
-                truncating.put(
-                        leader,
-                        new Absences.Past(
-                                leader.id(),
-                                plan.source().log().lineage(),
-                                plan.route().sourceEpoch()));
-            }
+        if (!isRejoin(link) && broker.protocolWith(link) >= ProtocolVersion.THIRD) {
+            Map<Leader, Absences.Past> sources = plans.stream()
+                    .filter(Plan::hasSuffix)
+                    .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
+            broker.service(Mirror.class).absences.noteTruncated(link, sources);
         }
-        Absences absences = broker.service(Mirror.class).absences;
-        absences.noteEmptied(link, missingGap);
-        absences.noteTruncated(link, truncating);
     }
 
     /** What the writer had deleted before the link was made is no gap. */

@@ -61,6 +61,9 @@ final class Elections {
         if (!linked && notes.isEmpty()) {
             return false;
         }
+        if (newLeader) {
+            EpochCheckpoints.recoverEarliest(log);
+        }
         long keepBelow = notes.isEmpty() ? log.logEndOffset() : Absences.keepBelow(log, notes);
         Partition partition = Objects.requireNonNull(elected);
         truncated = keepBelow < log.logEndOffset();

@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror;
 
+import org.apache.kafka.common.record.internal.RecordBatch;
+import io.twinlog.core.mirror.Lineage;
+import java.util.TreeMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +21,8 @@ final class EpochCheckpoints {
 
     /** Returns whether the epoch was noted. Only a later epoch can be rebuilt, so any other is left to Kafka. */
     boolean assignLater(UnifiedLog log, int leaderEpoch, long start) {
-        if (leaderEpoch <= log.latestEpoch().orElse(-1)) {
+        // A flush that a truncation overtook leaves the recovery point beyond the log's end.
+        if (leaderEpoch <= log.latestEpoch().orElse(-1) || start < log.recoveryPoint()) {
             return false;
         }
         Internals.assignEpochInMemory(log, leaderEpoch, start);
@@ -45,6 +49,25 @@ final class EpochCheckpoints {
                 write(log);
             }
         });
+    }
+
+    /**
+     * A crash can take a log's start back, but its epochs stay cut off at the later one. As a leader it would then vouch for
+     * any follower's records in between.
+     */
+    static void recoverEarliest(UnifiedLog log) {
+        Lineage filed = Logs.lineage(log);
+        long filedFrom = filed.eras().isEmpty() ? filed.start() : filed.eras().get(0).start();
+        RecordBatch first = filedFrom > filed.start() ? Logs.batchFrom(log, filed.start()) : null;
+        if (first == null || first.partitionLeaderEpoch() < 0 || first.baseOffset() >= filedFrom) {
+            return;
+        }
+        Map<Integer, Long> starts = new TreeMap<>();
+        Logs.scan(log, filed.start(), filedFrom, batch -> starts.putIfAbsent(batch.partitionLeaderEpoch(), batch.baseOffset()));
+        filed.eras().forEach(era -> starts.putIfAbsent(era.leaderEpoch(), era.start()));
+        log.leaderEpochCache().clear();
+        starts.forEach((leaderEpoch, start) -> Internals.assignEpochInMemory(log, leaderEpoch, start));
+        Internals.writeEpochs(log);
     }
 
     /** Removes an epoch without records from the end of a log's history, which goes on with the given one. */

@@ -111,7 +111,7 @@ final class Logs {
         }
     }
 
-    private static @Nullable RecordBatch batchFrom(UnifiedLog log, long offset) {
+    static @Nullable RecordBatch batchFrom(UnifiedLog log, long offset) {
         var batches = read(log, offset, 1).iterator();
         return batches.hasNext() ? batches.next() : null;
     }
@@ -141,10 +141,19 @@ final class Logs {
 
     /** Whether Kafka may elect this broker's replica cleanly. */
     static boolean mayBeElected(Broker broker, TopicPartition name) {
-        TopicImage topic = broker.view().image().topics().getTopic(name.topic());
-        PartitionRegistration now = topic == null ? null : topic.partitions().get(name.partition());
+        PartitionRegistration now = registration(broker, name);
         return now != null
                 && (Replicas.contains(now.isr, broker.brokerId()) || Replicas.contains(now.elr, broker.brokerId()));
+    }
+
+    static boolean isInSync(Broker broker, TopicPartition name) {
+        PartitionRegistration now = registration(broker, name);
+        return now != null && Replicas.contains(now.isr, broker.brokerId());
+    }
+
+    static @Nullable PartitionRegistration registration(Broker broker, TopicPartition name) {
+        TopicImage topic = broker.view().image().topics().getTopic(name.topic());
+        return topic == null ? null : topic.partitions().get(name.partition());
     }
 
     static Optional<Partition> partition(Broker broker, TopicPartition name) {

@@ -26,8 +26,7 @@ public final class LostTails implements Component {
     }
 
     public boolean mayReturn(Link link, TopicPartition partition) {
-        TopicImage topic = broker.view().image().topics().getTopic(partition.topic());
-        PartitionRegistration now = topic == null ? null : topic.partitions().get(partition.partition());
+        PartitionRegistration now = Logs.registration(broker, partition);
         return now != null
                 && link.state().arming().bindsWriter()
                 && followedInEpoch.getOrDefault(partition, -1) < now.leaderEpoch;

@@ -82,8 +82,8 @@ final class MirrorAdvice {
 
     static final class TruncateLog {
         @Advice.OnMethodEnter
-        static Optional<Integer> enter(@Advice.This UnifiedLog log) {
-            return MirrorHooks.beforeTruncation(log);
+        static Optional<Integer> enter(@Advice.This UnifiedLog log, @Advice.Argument(0) long offset) {
+            return MirrorHooks.beforeTruncation(log, offset);
         }
 
         @Advice.OnMethodExit

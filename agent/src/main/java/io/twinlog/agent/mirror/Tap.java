@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import java.util.Iterator;
 import io.twinlog.core.Futures;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -91,12 +92,14 @@ final class Tap {
         long base = -1;
         long next = copy.leader.log().logEndOffset();
         boolean whole = true;
-        var batches = records.batchIterator();
-        while (batches.hasNext()) {
-            RecordBatch batch = batches.next();
+        Iterator<? extends RecordBatch> batches = records.batches().iterator();
+        RecordBatch following = batches.hasNext() ? batches.next() : null;
+        while (following != null) {
+            RecordBatch batch = following;
+            following = batches.hasNext() ? batches.next() : null;
             // The next alignment finds out whether compaction or damage is the cause.
             if (batch.lastOffset() >= highWatermark
-                    || (batches.hasNext() && !BatchHeaders.inOrder(batch, batches.peek()))
+                    || (following != null && !BatchHeaders.inOrder(batch, following))
                     || copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
                 whole = false;
                 break;

@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror;
 
+import org.apache.kafka.common.TopicPartition;
+import kafka.server.ReplicaManager;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Link;
 import java.io.IOException;
@@ -35,6 +37,18 @@ final class Truncations {
         }
     }
 
+    /**
+     * Kafka rebuilds no producer state for a log that has none at its end. But producers expire, as before a late rejoin, and
+     * a transaction that the truncation opens again would then be aborted without an entry in the index of aborts.
+     */
+    static void rebuildProducersAfter(UnifiedLog log, long offset) {
+        synchronized (Internals.lock(log)) {
+            if (offset < log.logEndOffset() && log.producerStateManager().isEmpty()) {
+                log.producerStateManager().updateMapEndOffset(0);
+            }
+        }
+    }
+
     /** @param lastEpoch the log's latest epoch before the truncation */
     static void after(UnifiedLog log, Optional<Integer> lastEpoch, boolean droppedRecords) {
         // Recovery adds missing epochs to the file, but would not remove this one.
@@ -48,6 +62,21 @@ final class Truncations {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+        }
+    }
+
+    /**
+     * Empties a returning follower that ends where its leader starts. The leader cannot tell whether those records were its
+     * own, and Kafka would only hide them behind a log start, which a crash can lose.
+     */
+    static void dropBelowLeadersStart(Broker broker, TopicPartition name, long leadersStart) {
+        ReplicaManager replicas = broker.server().replicaManager();
+        UnifiedLog log = replicas.localLogOrException(name);
+        long end = log.logEndOffset();
+        if (end <= leadersStart && (log.size() > 0 || log.logStartOffset() < end) && !Logs.isInSync(broker, name)) {
+            Partition partition = replicas.getPartitionOrException(name);
+            partition.truncateFullyAndStartAt(end, false, Optional.empty());
+            Moves.restart(replicas, partition);
         }
     }
 
