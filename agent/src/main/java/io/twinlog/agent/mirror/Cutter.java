@@ -240,7 +240,7 @@ final class Cutter {
             if (cut < lineage.end() && !keepsTransactions(link)) {
                 Map<Long, Integer> producerEpochs = new HashMap<>();
                 log.activeProducers()
-                        .forEach(producer -> producerEpochs.put(producer.producerId(), producer.producerEpoch() - 1));
+                        .forEach(producer -> producerEpochs.put(producer.producerId(), producer.producerEpoch()));
                 Internals.abortedAcross(log, cut)
                         .forEach((producer, first) -> aborted.add(
                                 leader.aborted(producer, producerEpochs.getOrDefault(producer, -1), first)));

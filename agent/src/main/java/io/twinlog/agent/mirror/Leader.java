@@ -201,8 +201,8 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
     /** Aborts those transactions, in the local epoch. */
     void abortBelow(long offset) {
         for (ProducerState producer : openBelow(offset)) {
-            // The higher producer epoch fences whatever the transaction still sends.
-            short producerEpoch = (short) Math.min(producer.producerEpoch() + 1, Short.MAX_VALUE);
+            // Its coordinator refuses what it still sends, and some clients cannot take a new epoch after their abort.
+            short producerEpoch = (short) producer.producerEpoch();
             var marker = new EndTransactionMarker(ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
             append(
                     MemoryRecords.withEndTransactionMarker(
