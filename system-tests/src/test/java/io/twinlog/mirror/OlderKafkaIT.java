@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A failover, a rejoin and a failback with both clusters on the oldest Kafka that is supported. */
 class OlderKafkaIT {
-    private static final Path KAFKA_4_3 = Path.of(System.getProperty("twinlog.root"), "system-tests/kafka-4.3/target/libs");
+    private static final Path KAFKA_4_3 =
+            Path.of(System.getProperty("twinlog.root"), "system-tests/kafka-4.3/target/libs");
     private static final String GROUP = "reader";
 
     @Test

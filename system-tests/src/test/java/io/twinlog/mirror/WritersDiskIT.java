@@ -138,8 +138,7 @@ class WritersDiskIT {
     private static void awaitHeld(TopicPartition partition) {
         for (String cluster : List.of(Sandbox.WEST, Sandbox.EAST)) {
             eventually()
-                    .untilAsserted(
-                            () -> assertThat(check(cluster)).contains("writer-restored", partition.toString()));
+                    .untilAsserted(() -> assertThat(check(cluster)).contains("writer-restored", partition.toString()));
         }
         Map<String, Object> impatient = Map.of("delivery.timeout.ms", 2000, "request.timeout.ms", 1000);
         try (var producer = east.producer(impatient)) {

@@ -1,11 +1,10 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.link.EpochBands;
-import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Lineage;
@@ -16,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -83,7 +83,11 @@ final class Absences {
 
     /** Blocks until these followers of each leader have a note that its log was emptied. */
     void noteEmptied(Link link, Map<Leader, List<Integer>> absent) {
-        store(link, absent, leader -> new Past(leader.id(), new Lineage(0, 0, List.of())), logs -> new Note(0, logs, true));
+        store(
+                link,
+                absent,
+                leader -> new Past(leader.id(), new Lineage(0, 0, List.of())),
+                logs -> new Note(0, logs, true));
     }
 
     /** Blocks until every follower has a note: one that is in sync now may be dead, and never truncate. */
@@ -99,9 +103,8 @@ final class Absences {
             Function<Leader, Past> past,
             Function<List<Past>, Note> note) {
         Map<Integer, List<Past>> byFollower = new TreeMap<>();
-        absent.forEach((leader, followers) -> followers.forEach(follower -> byFollower
-                .computeIfAbsent(follower, id -> new ArrayList<>())
-                .add(past.apply(leader))));
+        absent.forEach((leader, followers) -> followers.forEach(follower ->
+                byFollower.computeIfAbsent(follower, id -> new ArrayList<>()).add(past.apply(leader))));
         Map<String, String> attachments = new HashMap<>();
         byFollower.forEach((follower, logs) ->
                 attachments.put(StateCodec.NOTES + follower + "." + UUID.randomUUID(), Json.write(note.apply(logs))));

@@ -1,16 +1,15 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.link.PartitionId;
-import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -192,7 +192,8 @@ final class Aligner {
             dropping.forEach(plan -> plan.copy()
                     .postpone(new Copy.Trouble(
                             Copy.Trouble.Kind.RESTORED,
-                            "the restored writer lacks offsets " + plan.alignment().keepBelow() + " to "
+                            "the restored writer lacks offsets "
+                                    + plan.alignment().keepBelow() + " to "
                                     + plan.own().end())));
         }
     }

@@ -50,7 +50,6 @@ final class Copy {
     private volatile long retryAtNanos = System.nanoTime();
     private long retryNanos;
 
-
     private volatile boolean doubted;
 
     /** Why a partition is not being mirrored. */

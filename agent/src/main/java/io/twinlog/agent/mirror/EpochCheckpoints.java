@@ -1,12 +1,12 @@
 package io.twinlog.agent.mirror;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
 import io.twinlog.core.mirror.Lineage;
-import java.util.TreeMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
@@ -57,13 +57,18 @@ final class EpochCheckpoints {
      */
     static void recoverEarliest(UnifiedLog log) {
         Lineage filed = Logs.lineage(log);
-        long filedFrom = filed.eras().isEmpty() ? filed.start() : filed.eras().get(0).start();
+        long filedFrom =
+                filed.eras().isEmpty() ? filed.start() : filed.eras().get(0).start();
         RecordBatch first = filedFrom > filed.start() ? Logs.batchFrom(log, filed.start()) : null;
         if (first == null || first.partitionLeaderEpoch() < 0 || first.baseOffset() >= filedFrom) {
             return;
         }
         Map<Integer, Long> starts = new TreeMap<>();
-        Logs.scan(log, filed.start(), filedFrom, batch -> starts.putIfAbsent(batch.partitionLeaderEpoch(), batch.baseOffset()));
+        Logs.scan(
+                log,
+                filed.start(),
+                filedFrom,
+                batch -> starts.putIfAbsent(batch.partitionLeaderEpoch(), batch.baseOffset()));
         filed.eras().forEach(era -> starts.putIfAbsent(era.leaderEpoch(), era.start()));
         log.leaderEpochCache().clear();
         starts.forEach((leaderEpoch, start) -> Internals.assignEpochInMemory(log, leaderEpoch, start));

@@ -175,7 +175,8 @@ public final class Restores {
     private void hold(Link link, RaiseStamp call) {
         Set<PartitionId> more =
                 call.differing().stream().filter(id -> !isClosed(id)).collect(Collectors.toSet());
-        if (!more.isEmpty() || held(broker.view(), link).noneMatch(held -> held.standbyStamp() >= call.standbyStamp())) {
+        if (!more.isEmpty()
+                || held(broker.view(), link).noneMatch(held -> held.standbyStamp() >= call.standbyStamp())) {
             Attachments.store(
                     broker,
                     link,

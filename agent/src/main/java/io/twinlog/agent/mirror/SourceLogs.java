@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.mirror.BatchId;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -13,6 +12,7 @@ import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.BatchId;
 import io.twinlog.core.mirror.Lineage;
 import java.util.ArrayList;
 import java.util.List;

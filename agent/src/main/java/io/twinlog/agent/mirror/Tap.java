@@ -1,7 +1,7 @@
 package io.twinlog.agent.mirror;
 
-import java.util.Iterator;
 import io.twinlog.core.Futures;
+import java.util.Iterator;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;

@@ -1,7 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import org.apache.kafka.common.TopicPartition;
-import kafka.server.ReplicaManager;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Link;
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import kafka.cluster.Partition;
+import kafka.server.ReplicaManager;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Makes every truncation of a linked log safe and cheap, on leaders and followers alike. */

@@ -1,7 +1,7 @@
 package io.twinlog.agent.broker;
 
-import io.twinlog.agent.call.Threads;
 import io.twinlog.agent.call.CallServer;
+import io.twinlog.agent.call.Threads;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;

@@ -2,8 +2,8 @@ package io.twinlog.agent.point;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import io.twinlog.agent.WithLog;
+import java.util.Collections;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
