@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.core.Futures;
+import java.util.Iterator;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -70,7 +71,7 @@ final class Tap {
                 } else if (FetchResponse.isPreferredReplica(answer)) {
                     release(Copy.Trouble.fault(
                             "the writer's replica selector sends a reader without a rack to a follower"));
-                } else if (append((MemoryRecords) FetchResponse.recordsOrFail(answer))) {
+                } else if (append((MemoryRecords) FetchResponse.recordsOrFail(answer), answer.highWatermark())) {
                     copy.heard(answer.logStartOffset(), answer.highWatermark());
                     copy.succeeded();
                     copy.followStart();
@@ -84,15 +85,24 @@ final class Tap {
     }
 
     /** Appends the whole batches, in chunks that fit a segment, and returns whether none was left out. */
-    private boolean append(MemoryRecords records) {
+    private boolean append(MemoryRecords records, long highWatermark) {
         int segmentBytes = copy.leader.log().config().segmentSize();
         int from = 0;
         int to = 0;
         long base = -1;
         long next = copy.leader.log().logEndOffset();
-        for (RecordBatch batch : records.batches()) {
-            if (copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
-                return false;
+        boolean whole = true;
+        Iterator<? extends RecordBatch> batches = records.batches().iterator();
+        RecordBatch following = batches.hasNext() ? batches.next() : null;
+        while (following != null) {
+            RecordBatch batch = following;
+            following = batches.hasNext() ? batches.next() : null;
+            // The next alignment finds out whether compaction or damage is the cause.
+            if (batch.lastOffset() >= highWatermark
+                    || (following != null && !BatchHeaders.inOrder(batch, following))
+                    || copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
+                whole = false;
+                break;
             }
             if (to > from
                     && (to - from + batch.sizeInBytes() > segmentBytes
@@ -106,7 +116,7 @@ final class Tap {
             to += batch.sizeInBytes();
             next = batch.nextOffset();
         }
-        return to == from || appendChunk(records.slice(from, to - from), next);
+        return (to == from || appendChunk(records.slice(from, to - from), next)) && whole;
     }
 
     private boolean appendChunk(MemoryRecords chunk, long next) {
@@ -119,10 +129,7 @@ final class Tap {
             // The source's log starts inside its first batch.
             leader.exclusive(copy::mayChange, () -> leader.restart(base));
         } else if (base < end) {
-            // A whole batch below the end is only a repeat: the source could not move the session on.
-            if (straddles) {
-                copy.contradicted();
-            }
+            // A repeat, if the source could not move the session on. The next alignment finds any other cause.
             return false;
         }
         leader.shared(copy::mayChange, () -> {
