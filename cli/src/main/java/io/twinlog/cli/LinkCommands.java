@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
             LinkCommands.Pause.class,
             LinkCommands.Resume.class,
             LinkCommands.AcceptTopicDeletion.class,
+            ReplaceStandbyCommand.class,
             AcceptRestoreCommand.class,
             LinkCommands.Delete.class,
             LinkCommands.Reopen.class

@@ -43,6 +43,7 @@ public final class Twinlog {
             FlipCommand.Failover.class,
             FlipCommand.Rejoin.class,
             ContinueAloneCommand.class,
+            OpenCommand.class,
             HistoryCommand.class,
             LostCommand.class,
             QuarantineCommands.class,

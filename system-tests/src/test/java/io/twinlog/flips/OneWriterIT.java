@@ -217,9 +217,9 @@ class OneWriterIT {
         sandbox.roundTrip(writer, standby, Duration.ZERO);
 
         assertThat(sandbox.twinlog(writer, "status").path("phase").asText()).isEqualTo("REJOINING");
-        assertThat(sandbox.run(writer, "failover").stderr()).contains("still rejoining", "--vouch-peer-dead");
-        JsonNode report = sandbox.twinlog(writer, "failover", "--vouch-peer-dead");
+        JsonNode report = sandbox.twinlog(writer, "failover");
 
+        assertThat(report.path("vouched").asBoolean()).isFalse();
         assertThat(report.path("suffixes")).isEmpty();
         assertThat(report.path("aborted_transactions")).isEmpty();
         assertThat(report.at("/partitions/0/cut_offset").asLong())

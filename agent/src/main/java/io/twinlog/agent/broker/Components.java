@@ -25,6 +25,7 @@ final class Components {
 
         // Leases and flips.
         all.add(new io.twinlog.agent.protocol.Protocol(broker));
+        all.add(new io.twinlog.agent.protocol.ClosedCluster(broker));
 
         // Following clients, the fence and producers.
         all.add(new Following(broker));

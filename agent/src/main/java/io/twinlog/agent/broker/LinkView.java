@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.core.link.Serving;
 import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -114,9 +115,13 @@ public final class LinkView {
                 .orElse(null);
     }
 
+    public Serving serving() {
+        return attachment(Serving.OWNER, Serving.KEY, Serving.class).orElse(Serving.OPEN);
+    }
+
     /** The link that an operator means: the named one, or else the only one. */
     public Link chosen(@Nullable String name) {
-        return Links.choose(links, name);
+        return Links.choose(links, name, serving());
     }
 
     /** The link that covers a topic, which need not exist. Shadows are not covered. */

@@ -166,7 +166,8 @@ public final class CallServer {
         try {
             if (envelope.clusterId() != null && !envelope.clusterId().equals(clusterId)) {
                 throw new Refusal("Cluster " + clusterId + " answers at the address of cluster " + envelope.clusterId()
-                        + "; correct the address with 'link alter'.");
+                        + "; correct the address with 'link alter', or if it replaces a lost region, run 'link "
+                        + "replace-standby' on the writer.");
             }
             Route<?, ?> route = route(envelope.type());
             // One hop only: two brokers may each take the other for the driver.

@@ -1,5 +1,7 @@
 package io.twinlog.agent.controller;
 
+import org.apache.kafka.controller.TwinlogQuorum;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -32,6 +34,13 @@ final class ControllerAdvice {
                 @Advice.Return QuorumController controller,
                 @Advice.FieldValue("leaderImbalanceCheckIntervalNs") OptionalLong balancing) {
             ControllerHooks.built(controller, balancing.isPresent());
+        }
+    }
+
+    static final class Bootstrap {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return(readOnly = false, typing = Assigner.Typing.DYNAMIC) Object result) {
+            result = TwinlogQuorum.withRecords(result, ServingStore.closedFromTheStart(TwinlogQuorum.records(result)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.link.Serving;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
@@ -27,11 +28,12 @@ final class ControllerNode {
     ControllerNode(QuorumController controller, boolean balancesLeaders) {
         log = new MetadataLog(new TwinlogQuorum(controller));
         calls = new CallServer(controller.clusterId(), new Threads().workers());
+        ServingStore serving = new ServingStore(log);
+        LinkStore store = new LinkStore(log, serving);
         PassedLeases leases = new PassedLeases(log);
         TwinlogPermissions permissions = new TwinlogPermissions(controller);
         guard = new TopicGuard(log, leases);
         permissionGuard = new PermissionGuard(log, permissions, leases, controller.clusterId());
-        LinkStore store = new LinkStore(log);
         Epochs epochs = new Epochs(log);
         MirrorTopics topics = new MirrorTopics(log);
         Leaders leaders = new Leaders(log, balancesLeaders);
@@ -39,8 +41,11 @@ final class ControllerNode {
         serve(Store.ReadLinks.class, store::read);
         serve(LeaseCalls.AskSinceGrant.class, store::sinceGrant);
         serve(Store.CommitLink.class, store::commit);
+        serve(Store.DropShadows.class, store::dropShadows);
         serve(Store.ForgetNotes.class, store::forget);
         serve(ClosedListeners.ReopenListeners.class, call -> store.reopenListeners());
+        serve(Serving.OpenCluster.class, call -> serving.open());
+        serve(Serving.AwaitLinks.class, serving::await);
         serve(Store.RaiseEpochs.class, epochs::raise);
         serve(Store.YieldLeaders.class, leaders::move);
         serve(Store.BumpEpochs.class, epochs::bump);
@@ -86,7 +91,8 @@ final class ControllerNode {
     private Map<String, String> claimProducerIds(String clusterId, Batch batch) {
         TwinlogQuorum quorum = log.quorum();
         AgentFeature.checkEveryNode(quorum.brokers(), quorum.controllers());
-        long next = ProducerIdRanges.nextWhenLinked(clusterId, quorum.nextProducerId());
+        long next = ProducerIdRanges.neverIssued(
+                ProducerIdRanges.nextWhenLinked(clusterId, quorum.nextProducerId()), System.currentTimeMillis());
         // Replaying a record that does not raise the next ID would kill the controller.
         if (next > quorum.nextProducerId()) {
             batch.add(new ProducerIdsRecord().setBrokerId(-1).setBrokerEpoch(-1).setNextProducerId(next));

@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -30,14 +31,17 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes links in the metadata log. */
 final class LinkStore {
     private final MetadataLog log;
+    private final ServingStore serving;
+    private final OwnGrants ownGrants = new OwnGrants();
     private final DeletedLinks deleted = new DeletedLinks();
     private final GrantReads grantReads = new GrantReads();
     private final Set<Store.ReadLinks> sharing = new HashSet<>();
 
     private @Nullable CompletableFuture<Store.Links> queuedRead;
 
-    LinkStore(MetadataLog log) {
+    LinkStore(MetadataLog log, ServingStore serving) {
         this.log = log;
+        this.serving = serving;
     }
 
     /**
@@ -48,10 +52,11 @@ final class LinkStore {
         sharing.add(call);
         if (queuedRead == null || queuedRead.isDone()) {
             queuedRead = log.write("ReadLinks", batch -> {
-                        grantReads().read(log.links(), closeRead(), System.nanoTime());
-                        return log.links();
+                        List<Store.ReadLinks> calls = closeRead();
+                        grantReads().read(log.links(), calls, System.nanoTime());
+                        return new Store.Links(log.links(), -1, ownGrants.read(log.links(), calls));
                     })
-                    .thenApply(read -> new Store.Links(read.answer(), read.offset()));
+                    .thenApply(read -> new Store.Links(read.answer().links(), read.offset(), read.answer().alone()));
         }
         return queuedRead.copy();
     }
@@ -62,7 +67,9 @@ final class LinkStore {
     }
 
     private GrantReads grantReads() {
-        grantReads.active(log.quorum().controller().curClaimEpoch(), System.nanoTime());
+        if (grantReads.active(log.quorum().controller().curClaimEpoch(), System.nanoTime())) {
+            ownGrants.forget();
+        }
         return grantReads;
     }
 
@@ -105,7 +112,19 @@ final class LinkStore {
             write(closedListeners().after(current, next), batch);
             log.hurry();
         }
+        if (current == null && next != null) {
+            serving.linked(next, batch);
+        }
+        ownGrants.committed(commit);
         return new Store.Committed(true, next);
+    }
+
+    CompletableFuture<Done> dropShadows(Store.DropShadows call) {
+        return log.write("DropShadows", batch -> {
+                    dropShadows(log.linkAt(call.link()).spec(), batch);
+                    return Done.DONE;
+                })
+                .thenApply(MetadataLog.Written::answer);
     }
 
     CompletableFuture<Done> forget(Store.ForgetNotes call) {
@@ -146,7 +165,7 @@ final class LinkStore {
                 batch);
     }
 
-    private static void write(Map<String, String> settings, Batch batch) {
+    static void write(Map<String, String> settings, Batch batch) {
         settings.forEach((key, value) -> batch.add(new ConfigRecord()
                 .setResourceType(LinkView.STATE.type().id())
                 .setResourceName(LinkView.STATE.name())

@@ -1,5 +1,10 @@
 package io.twinlog.agent.protocol;
 
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.Futures;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.call.Address;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
@@ -35,19 +40,23 @@ public final class Protocol implements Component {
     private static final Logger LOG = LoggerFactory.getLogger(Protocol.class);
     private static final Duration RELOAD_EVERY = Duration.ofSeconds(2);
 
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
     private final Broker broker;
     private final WitnessClient witness =
             new WitnessClient(() -> Agent.settings().witness());
     private final LeaseKeeper leases;
+    private final Loop driverLoop;
     private final Driver driver;
 
     /** Leases have a thread of their own, so that no work of the driver can delay one. */
     public Protocol(Broker broker) {
         this.broker = broker;
         leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
+        driverLoop = broker.threads().loop("driver");
         driver = new Driver(
                 broker.network(),
-                broker.threads().loop("driver"),
+                driverLoop,
                 broker,
                 new HistoryArchive(broker),
                 UUID::randomUUID);
@@ -65,6 +74,18 @@ public final class Protocol implements Component {
         broker.threads().repeat("witness-tls", RELOAD_EVERY, this::reloadCertificates);
     }
 
+    /** Any start may be from a backup. Kafka opens the listeners later, and takes its first block of IDs on demand. */
+    private void skipIssuedProducerIds() {
+        broker.network()
+                .call(Address.CONTROLLER, new ControllerCalls.ClaimProducerIds(), RELOAD_EVERY)
+                .exceptionally(failure -> {
+                    if (Futures.cause(failure) instanceof NoAnswer && !broker.links().isEmpty()) {
+                        driverLoop.schedule(RETRY_PAUSE, this::skipIssuedProducerIds);
+                    }
+                    return null;
+                });
+    }
+
     /** Kafka can take seconds over the leaders, and the protocol need not wait for that. */
     @Override
     public void beforeMetadata(LinkView previous, LinkView view) {
@@ -77,6 +98,7 @@ public final class Protocol implements Component {
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         if (previous.links().isEmpty() && !view.links().isEmpty()) {
             broker.threads().workers().execute(this::prepareCodecs);
+            skipIssuedProducerIds();
         }
     }
 

@@ -179,6 +179,17 @@ public final class TwinlogQuorum {
         return result.records();
     }
 
+    /** @param result a {@link ControllerResult}, which other packages cannot name */
+    public static List<ApiMessageAndVersion> records(Object result) {
+        return ((ControllerResult<?>) result).records();
+    }
+
+    public static Object withRecords(Object result, List<ApiMessageAndVersion> records) {
+        return ((ControllerResult<?>) result).isAtomic()
+                ? ControllerResult.atomicOf(records, null)
+                : ControllerResult.of(records, null);
+    }
+
     public static ControllerRequestContext context() {
         return new ControllerRequestContext(new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
     }

@@ -53,6 +53,19 @@ public interface Operator {
             @Nullable Boolean paused)
             implements Call<LinkInfo> {}
 
+    /**
+     * To the writer: gives the link to a cluster that has lost it. A null address stays as it was.
+     *
+     * @param writerBootstrap where the standby reaches this cluster
+     */
+    record ReplaceStandby(
+            @Nullable String link,
+            @Nullable List<String> standbyBootstrap,
+            List<String> writerBootstrap,
+            @Nullable String standbyWitness,
+            boolean vouchPeerDead)
+            implements Call<LinkInfo> {}
+
     record DeleteLink(@Nullable String link, boolean vouchPeerDead) implements Call<Done> {}
 
     /** To the standby: drops its copy of a topic that the writer deleted, and copies the new one if there is one. */

@@ -1,5 +1,7 @@
 package io.twinlog.core.call;
 
+import java.util.UUID;
+import io.twinlog.core.link.Ticket;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
@@ -16,17 +18,23 @@ public interface Store {
      *
      * @param explained false before release 0.3.0, when any read could be for any lease
      * @param ask the other cluster's request that this read is to decide, if any
+     * @param alone the caller's knowledge that its cluster may grant its own leases, if it has any
      */
-    record ReadLinks(boolean explained, LeaseCalls.@Nullable AskStandby ask) implements Call<Links> {
+    record ReadLinks(boolean explained, LeaseCalls.@Nullable AskStandby ask, LeaseCalls.@Nullable Alone alone) implements Call<Links> {
         public ReadLinks() {
-            this(true, null);
+            this(true, null, null);
         }
     }
 
     /** @param offset an image that has reached it holds all that was committed before the call; -1 if not known */
-    record Links(List<Link> links, long offset) {
+    record Links(List<Link> links, long offset, @Nullable Set<UUID> alone) {
         public Links(List<Link> links) {
-            this(links, -1);
+            this(links, -1, null);
+        }
+
+        /** Whether the cluster may grant a link's leases itself if its state says so. Before 0.3.0 it always could. */
+        public boolean allowsOwnGrants(UUID link) {
+            return alone == null || alone.contains(link);
         }
     }
 
@@ -37,15 +45,23 @@ public interface Store {
      * @param next the link with a higher version; or the same link, to change attachments only; or null, to delete it
      *     with its attachments
      * @param attachments JSON by name, of any size; an empty string removes one
+     * @param alone a ticket under which the cluster may from now on grant its own leases, until it restarts as a whole
      */
-    record CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments)
-            implements Call<Committed> {}
+    record CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments, @Nullable Ticket alone)
+            implements Call<Committed> {
+        public CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments) {
+            this(expected, next, attachments, null);
+        }
+    }
 
     /** @param current the link as it now is, whether or not the change was applied */
     record Committed(boolean applied, @Nullable Link current) {}
 
     /** Removes notes for absent replicas that have outlived their link. */
     record ForgetNotes(Set<String> names) implements Call<Done> {}
+
+    /** On the writer: deletes what it once copied of the other cluster's coordinator logs. */
+    record DropShadows(LinkVersion link) implements Call<Done> {}
 
     /** Lifts each leader epoch of the link that is below its local band into it. Repeating it changes nothing. */
     record RaiseEpochs(LinkVersion link) implements Call<Done> {}

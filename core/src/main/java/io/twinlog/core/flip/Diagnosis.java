@@ -32,7 +32,7 @@ final class Diagnosis {
         diagnosis.checkPhase();
         diagnosis.checkContacts();
         diagnosis.checkLimits();
-        Link peer = contacts.peerLine.answers() && !contacts.peerLacksLink() ? contacts.peer() : null;
+        Link peer = contacts.livePeer();
         boolean standby = link.phase().mirrors();
         Renewals renewals = standby ? contacts.renewals() : null;
         return new Steps.ProtocolView(
@@ -48,10 +48,22 @@ final class Diagnosis {
     }
 
     private void checkPhase() {
+        Link other = contacts.livePeer();
+        if (other != null && Stalemate.between(link, other)) {
+            blocking(
+                    "stalemate",
+                    "Neither cluster writes, and neither will by itself. One may have been restored from a backup.",
+                    Stalemate.favours(link, other)
+                            ? "This one has the later copy: run 'twinlog failover' here."
+                            : "The other one has the later copy: fail over there.");
+            return;
+        }
         boolean armed = link.state().arming() == Arming.ARMED;
         switch (link.phase()) {
             case DEPOSED ->
-                blocking("deposed", "The other cluster has taken over as the writer.", "Run 'twinlog rejoin' here.");
+                blocking("deposed", "The other cluster has taken over as the writer.", other != null
+                        ? "Run 'twinlog rejoin' here."
+                        : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
             case REJOINING ->
                 blocking("joining", "This standby does not hold a whole copy yet.", "Wait for it to catch up.");
             case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", "Wait for it to end.");
@@ -102,21 +114,39 @@ final class Diagnosis {
                     "The other cluster does not answer (" + contacts.peerLine.error() + ").",
                     writer ? "Bring it back." : "Bring it back, or run 'twinlog failover' if it was the writer."));
         } else if (contacts.peerLacksLink()) {
-            blocking("peer-unlinked", "The other cluster does not have this link.", "Delete it and create it again.");
+            blocking(
+                    "peer-unlinked",
+                    "The other cluster does not have this link, so this one may hold the only copy.",
+                    writer
+                            ? "Run 'twinlog link replace-standby' here."
+                            : "Unless it still serves the applications, run 'twinlog failover' here and replace it.");
         }
         if (cutOff()) {
             blocking(
                     "no-lease",
                     "Neither the standby nor the witness renews the leases, so writes are refused.",
-                    "Bring one back, or run 'twinlog continue-alone --vouch-peer-dead' if the standby is dead.");
+                    contacts.livePeer() != null
+                            ? "Start the witness, or rejoin the other cluster."
+                            : "Bring one back, or run 'twinlog continue-alone --vouch-peer-dead' if the standby is dead.");
+        } else if (writer && link.state().arming().grantsItself() && !contacts.writesAlone(link) && !standbyGrants()) {
+            problems.add(new Problem(
+                    "witness-only",
+                    false,
+                    "This cluster may have restarted from a backup, so only the witness renews its leases.",
+                    "Keep the witness running until the standby is back."));
         }
     }
 
     private boolean cutOff() {
         return link.state().inOffice()
-                && !link.state().arming().grantsItself()
+                && !contacts.writesAlone(link)
                 && !contacts.witnessKnowsPeer(link)
-                && (!contacts.peerLine.answers() || contacts.peerLacksLink());
+                && !standbyGrants();
+    }
+
+    private boolean standbyGrants() {
+        Link peer = contacts.livePeer();
+        return peer != null && peer.phase().mirrors();
     }
 
     static Optional<Problem> generationsLeft(int generation) {

@@ -43,7 +43,7 @@ final class Draft {
         return this;
     }
 
-    /** Every generation begins unarmed, on both sides. */
+    /** A generation begins unarmed, unless a switchover says otherwise. */
     Draft begin(int nextGeneration) {
         generation = nextGeneration;
         return term(0).arming(Arming.SOLO);
@@ -92,6 +92,6 @@ final class Draft {
     Transitions.Move because(String reason) {
         long version = from.state().version() + 1;
         LinkState state = new LinkState(version, phase, generation, term, arming, agreement, order, change);
-        return new Transitions.Move(from, new Link(spec, state), reason);
+        return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

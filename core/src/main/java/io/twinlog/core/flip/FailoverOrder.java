@@ -2,6 +2,9 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.link.Ticket;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
@@ -36,29 +39,37 @@ final class FailoverOrder {
             return completedFuture(
                     new Progress(link.name(), link.generation(), "already failed over; reading the report", null));
         }
-        Order stored = link.state().order();
-        boolean underWay = (link.phase() == Phase.PROMOTING || (stored != null && stored.vouched())) && !call.dryRun();
-        Progress begun = FlipOrders.begun(link, link.generation() + 1);
+        boolean underWay = (link.phase() == Phase.PROMOTING || link.state().takingBack()) && !call.dryRun();
         if (underWay && !(call.vouchPeerDead() && waitsForWitness())) {
-            return completedFuture(begun);
+            return completedFuture(FlipOrders.begun(link, link.generation() + 1));
         }
-        if (link.state().justHandedOver() && !call.dryRun()) {
-            FlipOrders.checkGenerationsLeft(link);
-        } else if (!underWay) {
+        if (!underWay) {
+            checkPhase();
+        }
+        CompletableFuture<Boolean> peerLeads = call.vouchPeerDead() ? peerLeads() : completedFuture(false);
+        return contacts.tellWitness(link)
+                .handle((witness, failure) -> obstacle(witness)
+                        .map(obstacle -> peerLeads.thenApply(leads -> vouch(order, obstacle, leads)))
+                        .orElse(completedFuture(order))
+                        .thenCompose(allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
+                        .thenCompose(allowed -> call.dryRun()
+                                ? DryRuns.promotion(site, link, allowed)
+                                : seal(pilot.times.checked(allowed))))
+                .thenCompose(progress -> progress);
+    }
+
+    private void checkPhase() {
+        Link peer = contacts.livePeer();
+        boolean stalemate = peer != null && Stalemate.between(link, peer);
+        if (peer != null && stalemate && !Stalemate.favours(link, peer)) {
+            throw new Refusal("The other cluster has the later copy of link '" + link.name() + "'; fail over there.");
+        }
+        boolean takesBack = link.state().justHandedOver()
+                || (link.phase() == Phase.DEPOSED && (peer == null || stalemate))
+                || (link.phase() == Phase.REJOINING && stalemate);
+        if (!takesBack || call.dryRun()) {
             FlipOrders.checkStandby(link);
         }
-        CompletableFuture<Boolean> peerAnswers =
-                call.vouchPeerDead() ? contacts.peerAnswers(link) : completedFuture(false);
-        return contacts.tellWitness(link)
-                .handle((standing, failure) -> obstacle(failure == null ? standing : null)
-                        .map(obstacle -> peerAnswers.thenApply(answers -> vouch(order, obstacle, answers)))
-                        .orElse(completedFuture(order))
-                        .thenCompose(
-                                allowed -> writerIsSilent(underWay, standing).thenApply(silent -> allowed)))
-                .thenCompose(allowed -> allowed)
-                .thenCompose(allowed -> call.dryRun()
-                        ? DryRuns.promotion(site, link, allowed)
-                        : site.commit(seal(pilot.times.checked(allowed))).thenApply(committed -> begun));
     }
 
     /** Once the old writer is the standby again, the same command is more likely meant for that one. */
@@ -71,8 +82,40 @@ final class FailoverOrder {
                         .isPresent();
     }
 
-    private Transitions.Move seal(Order order) {
-        return link.phase() == Phase.REJOINING ? Transitions.takeBack(link, order) : Transitions.seal(link, order);
+    private CompletableFuture<Progress> seal(Order order) {
+        int sealed = link.phase() == Phase.DEPOSED ? successorsLastGeneration() : link.generation();
+        FlipOrders.checkGenerationsLeft(link, sealed);
+        Transitions.Move move = link.phase() == Phase.REJOINING || link.phase() == Phase.DEPOSED
+                ? Transitions.takeBack(link, order, sealed)
+                : Transitions.seal(link, order);
+        return site.commit(order.vouched() || hasNoRival() ? move.aloneAt(new Ticket(sealed + 1, 0)) : move)
+                .thenApply(committed -> FlipOrders.begun(link, sealed + 1));
+    }
+
+    /** The clusters write alternate generations, so that no restore can have both write the same one. */
+    private int successorsLastGeneration() {
+        Link peer = contacts.peer();
+        Ticket known = contacts.witnessFloor().max((peer == null ? link : peer).state().ticket());
+        int highest = Math.max(link.generation(), known.generation());
+        return highest + 1 - (highest - link.generation()) % 2;
+    }
+
+    /**
+     * Whether this cluster can be sure that the other is not its armed standby already, nor far ahead of a backup.
+     * Otherwise it must take the new generation's leases from the witness.
+     */
+    private boolean hasNoRival() {
+        return contacts.isConfirmed(link)
+                && (link.state().justHandedOver()
+                        || contacts.peerIs(writer -> writer.ticket().equals(link.state().ticket())
+                                && writer.phase().takesWrites()));
+    }
+
+    private CompletableFuture<Boolean> peerLeads() {
+        return contacts.exchange(link, false)
+                .handle((news, failure) -> failure == null
+                        && news.link() != null
+                        && !(Stalemate.between(link, news.link()) && Stalemate.favours(link, news.link())));
     }
 
     private CompletableFuture<Done> writerIsSilent(boolean underWay, @Nullable Standing witness) {
@@ -88,11 +131,23 @@ final class FailoverOrder {
 
     /** Why only the operator's word could make this failover safe. */
     private Optional<String> obstacle(@Nullable Standing witness) {
-        if (link.phase() == Phase.REJOINING) {
-            return Optional.of("this cluster is still rejoining after its switchover (wait until "
-                    + "'twinlog status' shows it promotable), and may lack much that was written since");
+        LinkState state = link.state();
+        if (link.phase() == Phase.DEPOSED) {
+            return Optional.of("this cluster was deposed, and lacks all that was written since");
         }
-        if (link.phase() == Phase.FOLLOWING && !link.state().promotable()) {
+        Link peer = contacts.livePeer();
+        if (peer != null && peer.generation() > link.generation() && Stalemate.between(link, peer)) {
+            return Optional.of("the other cluster was rejoining a generation that this one has forgotten");
+        }
+        if (witness != null && !new Ticket(link.generation() + 1, 0).atLeast(witness.floor())) {
+            throw new Refusal("The witness knows generation " + witness.floor().generation() + " of link '"
+                    + link.name() + "', which this cluster has missed. If the other cluster has it, use that one; if "
+                    + "it is lost or was restored too, restart the witness and repeat the failover.");
+        }
+        if (!Stalemate.isWhole(state)) {
+            return Optional.of("this cluster holds no whole copy");
+        }
+        if (link.phase() != Phase.PROMOTING && state.arming() != Arming.ARMED) {
             return Optional.of("its writer has not armed this standby");
         }
         if (witness == null) {
@@ -101,20 +156,22 @@ final class FailoverOrder {
         if (contacts.witnessesDiffer()) {
             return Optional.of("its writer was last seen using another witness");
         }
-        if (witness.floor().generation() > link.generation() + 1) {
-            return Optional.of("the other cluster has since begun a later generation");
+        if (state.justHandedOver() ? witness.aloneAt().atLeast(state.ticket()) : !state.ticket().atLeast(witness.aloneAt())) {
+            return Optional.of("its writer has since continued alone");
         }
-        return link.state().ticket().atLeast(witness.aloneAt())
+        boolean witnessVouches = witness.heard().contains(link.spec().peerClusterId())
+                && (contacts.isConfirmed(link) || witness.floor().generation() == link.generation());
+        return witnessVouches || hasNoRival() || link.phase() == Phase.PROMOTING
                 ? Optional.empty()
-                : Optional.of("its writer has since continued alone");
+                : Optional.of("neither this cluster nor the witness knows the writer's latest state");
     }
 
-    private Order vouch(Order order, String obstacle, boolean peerAnswers) {
+    private Order vouch(Order order, String obstacle, boolean peerLeads) {
         String refused = "Link '" + link.name() + "' cannot fail over safely, since " + obstacle + "; ";
         if (!call.vouchPeerDead()) {
-            throw new Refusal(refused + "if you are certain that the writer is dead, repeat with --vouch-peer-dead.");
+            throw new Refusal(refused + "if you are certain that the other cluster takes no writes, repeat with --vouch-peer-dead.");
         }
-        if (peerAnswers) {
+        if (peerLeads) {
             throw new Refusal(refused + "the writer answers, so it is not dead: run 'twinlog switchover'.");
         }
         return new Order(order.id(), order.kind(), order.orderedBy(), true, order.timeoutMs(), order.phaseMs());

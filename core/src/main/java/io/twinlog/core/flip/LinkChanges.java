@@ -135,7 +135,7 @@ final class LinkChanges {
 
     CompletableFuture<Done> delete(Operator.DeleteLink call, String orderedBy) {
         Link link = site.named(call.link());
-        if (link.phase() == Phase.WRITING && !link.state().arming().bindsWriter()) {
+        if (link.phase() == Phase.WRITING && pilots.contacts(link).writesAlone(link)) {
             return deleteAsWriter(link, orderedBy);
         }
         return pilots.contacts(link)

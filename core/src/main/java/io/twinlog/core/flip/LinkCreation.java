@@ -19,10 +19,12 @@ import java.util.concurrent.CompletableFuture;
 final class LinkCreation {
     private final Site site;
     private final PeerService peers;
+    private final Replacement replacement;
     /** One creation runs at a time, so that each is checked against the links that the earlier ones made. */
     private CompletableFuture<?> running = completedFuture(Done.DONE);
 
-    LinkCreation(Site site, PeerService peers) {
+    LinkCreation(Site site, PeerService peers, Replacement replacement) {
+        this.replacement = replacement;
         this.site = site;
         this.peers = peers;
     }
@@ -43,7 +45,7 @@ final class LinkCreation {
         LinkSpec unpinned = Specs.created(call, site.randomIds.get());
         for (Link present : site.cluster.links()) {
             if (present.name().equals(call.name())) {
-                return resume(present, call);
+                return resume(present, call, orderedBy);
             }
         }
         return peers.reachPeer(unpinned)
@@ -103,8 +105,8 @@ final class LinkCreation {
                 .thenCompose(stored -> awaitStandby(link));
     }
 
-    /** The same command again is not an error, since its first answer may have been lost. */
-    private CompletableFuture<Operator.LinkInfo> resume(Link present, Operator.CreateLink call) {
+    /** The same command again is not an error, since its first answer may have been lost, or its standby. */
+    private CompletableFuture<Operator.LinkInfo> resume(Link present, Operator.CreateLink call, String orderedBy) {
         LinkSpec spec = present.spec();
         LinkSpec asked = Specs.created(call, spec.id());
         if (!present.state().inOffice()
@@ -112,7 +114,11 @@ final class LinkCreation {
             throw new Refusal("This cluster already has a link '" + present.name()
                     + "'; choose another name, or change it with 'twinlog link alter'.");
         }
-        return awaitStandby(present);
+        return present.state().change() != null || call.dryRun()
+                ? awaitStandby(present)
+                : replacement.replace(
+                        new Operator.ReplaceStandby(call.name(), null, call.writerBootstrap(), call.standbyWitness(), false),
+                        orderedBy);
     }
 
     private CompletableFuture<Operator.LinkInfo> awaitStandby(Link link) {

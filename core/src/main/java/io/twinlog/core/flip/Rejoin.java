@@ -35,12 +35,12 @@ final class Rejoin {
     CompletableFuture<Link> run() {
         LinkVersion at = link.at();
         Order order = link.state().order();
-        if (order != null && order.vouched()) {
+        if (order != null && link.state().takingBack()) {
             return endOwnGeneration(job).thenCompose(ended -> job.commit(Transitions.seal(link, order)));
         }
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
-                        && job.contacts.peerIs(peer -> peer.inOffice() && peer.generation() == link.generation()))
+                        && job.contacts.peerIs(peer -> peer.inOffice() && peer.generation() == link.generation() && !Transitions.isArmedWrongly(link.state(), peer)))
                 .thenCompose(open -> job.sleep(link.state().justHandedOver() ? clientsHeadStart() : Duration.ZERO))
                 .thenCompose(crossed -> endOwnGeneration(job))
                 .thenCompose(ended -> job.phase(

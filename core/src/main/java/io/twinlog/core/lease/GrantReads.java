@@ -21,14 +21,20 @@ public final class GrantReads {
     private int controllerEpoch = -1;
     private long activeNanos;
 
-    /** Comes before each operation. An earlier controller may have served reads until this one took over. */
-    public void active(int epoch, long nowNanos) {
-        if (epoch != controllerEpoch) {
+    /**
+     * Comes before each operation. An earlier controller may have served reads until this one took over.
+     *
+     * @return whether it has just done so
+     */
+    public boolean active(int epoch, long nowNanos) {
+        boolean tookOver = epoch != controllerEpoch;
+        if (tookOver) {
             controllerEpoch = epoch;
             activeNanos = nowNanos;
             possible.clear();
             certain.clear();
         }
+        return tookOver;
     }
 
     /** @param calls all that share this read */

@@ -27,6 +27,9 @@ public interface LeaseCalls {
 
     record Grant(boolean granted) {}
 
+    /** A cluster's right to grant its own leases under one ticket. See {@link OwnGrants}. */
+    record Alone(UUID link, Ticket ticket) {}
+
     /** To a standby's controller: for how long has this cluster granted nothing? Linearizable. */
     record AskSinceGrant(UUID link) implements Call<Quiet> {}
 
@@ -56,21 +59,27 @@ public interface LeaseCalls {
      * @param alone whether the cluster writes on its own leases
      * @param boot set only if the cluster's state was read, linearizably, after the witness named this boot; that makes
      *     the call an introduction
+     * @param mirrors whether the cluster is the standby of the floor's generation; false before release 0.3.0
      */
     record TellWitness(
             Seat seat,
             String clusterId,
             Ticket floor,
             boolean alone,
-            @Nullable UUID boot) implements Call<Standing> {
+            @Nullable UUID boot,
+            boolean mirrors) implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
+        }
+
+        public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
+            this(seat, clusterId, floor, alone, boot, false);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
             LinkState state = link.state();
             boolean alone = state.inOffice() && state.arming().grantsItself();
-            return new TellWitness(Seat.of(link), clusterId, state.ticket(), alone, boot);
+            return new TellWitness(Seat.of(link), clusterId, state.ticket(), alone, boot, state.phase().mirrors());
         }
     }
 

@@ -34,6 +34,9 @@ public final class LeaseKeeper {
     private static final Duration RENEW_EVERY = Duration.ofMillis(500);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A lone writer asks its controller this often in any case, so that a rolling restart keeps {@link OwnGrants}. */
+    private static final int TICKS_A_REMINDER = 2;
+
     private record Lease(int generation, long untilNanos) {
         Lease later(Lease other) {
             boolean mine =
@@ -49,7 +52,9 @@ public final class LeaseKeeper {
     /** The links whose last request the witness has granted. */
     private final Set<UUID> witnessGranted = ConcurrentHashMap.newKeySet();
 
-    private final Map<UUID, Ticket> lastShown = new HashMap<>();
+    private final Map<UUID, LeaseCalls.Alone> alone = new ConcurrentHashMap<>();
+    private final Map<UUID, Long> askedAtVersion = new HashMap<>();
+    private long ticks;
 
     public LeaseKeeper(Network network, Loop loop, LocalCluster cluster) {
         this.network = network;
@@ -75,11 +80,11 @@ public final class LeaseKeeper {
         loop.execute(this::tick);
     }
 
-    /** Asks at once under each new ticket. For any thread. */
+    /** Asks at once in each new state. For any thread. */
     public void metadataChanged() {
         loop.execute(() -> {
             for (Link link : cluster.links()) {
-                if (!link.state().ticket().equals(lastShown.get(link.spec().id()))) {
+                if (link.state().version() != askedAtVersion.getOrDefault(link.spec().id(), 0L)) {
                     witnessGranted.remove(link.spec().id());
                     renew(link);
                 }
@@ -87,13 +92,15 @@ public final class LeaseKeeper {
         });
     }
 
+    /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
     public CompletableFuture<Grant> grant(AskStandby ask) {
-        return decide(
-                new Store.ReadLinks(true, ask), ask.link(), state -> LeaseRules.standbyGrants(state, ask.ticket()));
+        return network.call(Address.CONTROLLER, new Store.ReadLinks(true, ask, null), ASK_TIMEOUT)
+                .thenApply(read -> new Grant(shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask.ticket()))));
     }
 
     private void tick() {
         loop.schedule(RENEW_EVERY, this::tick);
+        ticks++;
         Set<UUID> present = new HashSet<>();
         for (Link link : cluster.links()) {
             present.add(link.spec().id());
@@ -101,7 +108,8 @@ public final class LeaseKeeper {
         }
         leases.keySet().retainAll(present);
         witnessGranted.retainAll(present);
-        lastShown.keySet().retainAll(present);
+        askedAtVersion.keySet().retainAll(present);
+        alone.keySet().retainAll(present);
     }
 
     private void renew(Link link) {
@@ -110,23 +118,20 @@ public final class LeaseKeeper {
         }
         LinkSpec spec = link.spec();
         Ticket ticket = link.state().ticket();
-        lastShown.put(spec.id(), ticket);
+        askedAtVersion.put(spec.id(), link.state().version());
         Lease asked = new Lease(ticket.generation(), loop.nanos() + LeaseRules.LEASE.toNanos());
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
                 leases.merge(spec.id(), asked, Lease::later);
             }
         };
-        if (!witnessGranted.remove(spec.id())) {
-            network.call(
-                            Address.peer(spec),
-                            new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()),
-                            ASK_TIMEOUT)
+        boolean needed = !witnessGranted.remove(spec.id());
+        if (needed) {
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()), ASK_TIMEOUT)
                     .thenAccept(keep);
-            if (link.state().arming().grantsItself()) {
-                decide(new Store.ReadLinks(), spec.id(), state -> LeaseRules.ownGrants(state, ticket))
-                        .thenAccept(keep);
-            }
+        }
+        if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
+            askOwnController(spec.id(), ticket).thenAccept(keep);
         }
         AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket);
         network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAccept(keep.andThen(grant -> {
@@ -136,10 +141,18 @@ public final class LeaseKeeper {
         }));
     }
 
-    /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
-    private CompletableFuture<Grant> decide(Store.ReadLinks call, UUID id, Predicate<LinkState> rule) {
-        return network.call(Address.CONTROLLER, call, ASK_TIMEOUT)
-                .thenApply(read -> new Grant(read.links().stream()
-                        .anyMatch(link -> link.spec().id().equals(id) && rule.test(link.state()))));
+    private CompletableFuture<Grant> askOwnController(UUID id, Ticket ticket) {
+        return network.call(Address.CONTROLLER, new Store.ReadLinks(true, null, alone.get(id)), ASK_TIMEOUT)
+                .thenApply(read -> {
+                    boolean granted = read.allowsOwnGrants(id) && shows(read, id, own -> LeaseRules.ownGrants(own, ticket));
+                    if (granted) {
+                        alone.put(id, new LeaseCalls.Alone(id, ticket));
+                    }
+                    return new Grant(granted);
+                });
+    }
+
+    private static boolean shows(Store.Links read, UUID id, Predicate<LinkState> rule) {
+        return read.links().stream().anyMatch(link -> link.spec().id().equals(id) && rule.test(link.state()));
     }
 }

@@ -35,6 +35,9 @@ public final class WitnessLedger {
         /** For each cluster that has introduced itself, when the other one was last granted a lease. */
         final Map<String, LastGrant> heard = new HashMap<>();
 
+        /** For each of those, the latest generation whose standby it was. */
+        final Map<String, Integer> mirrored = new HashMap<>();
+
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
 
@@ -52,16 +55,38 @@ public final class WitnessLedger {
 
     public synchronized Grant ask(AskWitness ask) {
         Entry seat = seats.get(ask.seat());
-        LastGrant last = seat == null ? null : seat.heard.get(ask.peerClusterId());
-        if (seat == null || last == null || !ask.ticket().atLeast(seat.floor)) {
+        if (seat == null) {
             return new Grant(false);
         }
-        last.granted(nanos.getAsLong(), ask.leaseMs());
+        long now = nanos.getAsLong();
+        seat.floor = seat.floor.max(ask.ticket());
+        LastGrant last = seat.heard.get(ask.peerClusterId());
+        if (last == null || !ask.ticket().atLeast(seat.floor) || peerMayWrite(seat, ask, now)) {
+            return new Grant(false);
+        }
+        last.granted(now, ask.leaseMs());
         return new Grant(true);
+    }
+
+    /** A restored cluster may hold leases of a generation that ended without this witness's knowledge. */
+    private static boolean peerMayWrite(Entry seat, AskWitness ask, long now) {
+        LastGrant peers = seat.heard.entrySet().stream()
+                .filter(heard -> !heard.getKey().equals(ask.peerClusterId()))
+                .map(Map.Entry::getValue)
+                .findAny()
+                .orElseGet(() -> new LastGrant(seat.bootNanos));
+        return peers.leftMs(now) > 0
+                && seat.mirrored.getOrDefault(ask.peerClusterId(), -1) != ask.ticket().generation();
     }
 
     public synchronized Standing tell(TellWitness told) {
         long now = nanos.getAsLong();
+        if (!seats.containsKey(told.seat())) {
+            // A backup may still name an earlier seat, which nobody seals any more.
+            seats.keySet()
+                    .removeIf(old -> old.link().equals(told.seat().link())
+                            && old.witnessRevision() < told.seat().witnessRevision());
+        }
         Entry seat = seats.computeIfAbsent(told.seat(), unknown -> new Entry(randomIds.get(), now));
         seat.floor = seat.floor.max(told.floor());
         if (told.alone()) {
@@ -69,6 +94,9 @@ public final class WitnessLedger {
         }
         if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK) {
             seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos));
+        }
+        if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
+            seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
         }
         if (seats.size() > MAX_SEATS) {
             seats.remove(seats.keySet().iterator().next());

@@ -10,9 +10,11 @@ public final class Links {
     private Links() {}
 
     /** The named link, or else the only one. */
-    public static Link choose(List<Link> links, @Nullable String name) {
+    public static Link choose(List<Link> links, @Nullable String name, Serving serving) {
         if (links.isEmpty()) {
-            throw new Refusal("This cluster has no link; make one with 'twinlog link create'.");
+            throw new Refusal(serving.closed()
+                    ? "This cluster has no link. " + serving.advice().replaceFirst("This cluster", "It")
+                    : "This cluster has no link; make one with 'twinlog link create'.");
         }
         List<Link> matching = links.stream()
                 .filter(link -> name == null || link.name().equals(name))

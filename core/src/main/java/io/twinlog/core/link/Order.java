@@ -12,6 +12,7 @@ import java.util.UUID;
  * @param timeoutMs how long a switchover may pause writes
  * @param phaseMs the phases that the old writer timed before it handed over
  * @param keepsTransactions whether open transactions cross as they are; otherwise the cut aborts them
+ * @param fencedTerm in a handover, the term that the standby had when it held the final point; 0 before release 0.3.0
  */
 public record Order(
         UUID id,
@@ -20,7 +21,8 @@ public record Order(
         boolean vouched,
         long timeoutMs,
         Map<String, Long> phaseMs,
-        boolean keepsTransactions) {
+        boolean keepsTransactions,
+        int fencedTerm) {
     public Order(
             UUID id,
             FlipReport.Kind kind,
@@ -28,14 +30,18 @@ public record Order(
             boolean vouched,
             long timeoutMs,
             Map<String, Long> phaseMs) {
-        this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false);
+        this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false, 0);
     }
 
     public Order keepingTransactions(boolean keeps) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keeps);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keeps, fencedTerm);
     }
 
     public Order withPhases(Map<String, Long> timed) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions, fencedTerm);
+    }
+
+    public Order fencedAt(int term) {
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term);
     }
 }

@@ -10,6 +10,8 @@ public final class ProducerIdRanges {
 
     private static final long RANGES = Long.MAX_VALUE >> WIDTH_BITS;
 
+    private static final long CLOCK_ORIGIN_MS = 1_767_225_600_000L;
+
     private ProducerIdRanges() {}
 
     /** The first ID of a cluster's own range. */
@@ -25,6 +27,15 @@ public final class ProducerIdRanges {
     /** Whether any cluster may have issued this ID before it was linked. */
     public static boolean isShared(long producerId) {
         return rangeOf(producerId) == 0;
+    }
+
+    /**
+     * A cluster that was restored or installed again has forgotten which IDs it issued, and their producers may still run.
+     * So it skips ahead by one ID for each millisecond since 2026, which lasts until 2056.
+     */
+    public static long neverIssued(long nextProducerId, long wallMillis) {
+        long skipped = Math.min(Math.max(0, wallMillis - CLOCK_ORIGIN_MS), 7L << (WIDTH_BITS - 3));
+        return Math.max(nextProducerId, (rangeOf(nextProducerId) << WIDTH_BITS) + skipped);
     }
 
     /** The next ID that a cluster issues once it is linked. One that has left the shared range stays where it is. */

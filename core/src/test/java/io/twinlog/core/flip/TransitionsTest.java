@@ -47,14 +47,15 @@ class TransitionsTest {
         Link fenced = Transitions.fence(Transitions.drain(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
                         .to())
                 .to();
-        Link handedOver = Transitions.handOver(fenced, ORDER).to();
+        Link handedOver = Transitions.handOver(fenced, ORDER, true).to();
 
         assertThat(react(standby, fenced)).get().matches(state -> state.promotable() && state.term() == 1);
-        assertThat(react(standby, handedOver))
+        assertThat(react(link(Phase.FOLLOWING, 5, 1, Arming.ARMED), handedOver))
                 .get()
-                .extracting(LinkState::phase)
-                .isEqualTo(Phase.PROMOTING);
-        assertThat(handedOver.state().arming()).isEqualTo(Arming.SOLO);
+                .extracting(LinkState::phase, LinkState::arming)
+                .containsExactly(Phase.PROMOTING, Arming.ARMED);
+        assertThat(react(standby, handedOver)).as("restored from before the fence").isEmpty();
+        assertThat(handedOver.state().arming()).isEqualTo(Arming.ARMED);
     }
 
     @Test

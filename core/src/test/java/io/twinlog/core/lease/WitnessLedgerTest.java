@@ -38,7 +38,30 @@ class WitnessLedgerTest {
         introduce(SEAT, "west");
 
         assertThat(grantsToEast(SEAT, new Ticket(3, 9))).isFalse();
+        millis += LeaseRules.WAIT.toMillis();
         assertThat(grantsToEast(SEAT, new Ticket(4, 0))).isTrue();
+    }
+
+    @Test
+    void grantsALaterGenerationOnlyOnceTheOtherClustersLeaseHasRunOutOrItHasHandedOver() {
+        introduce(SEAT, "west");
+        introduce(SEAT, "east");
+        millis += LeaseRules.WAIT.toMillis();
+        AskWitness successor = new AskWitness(SEAT, "east", new Ticket(4, 0));
+        assertThat(grantsToEast(SEAT, CURRENT)).isTrue();
+
+        assertThat(ledger.ask(successor).granted()).isFalse();
+        assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
+        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true));
+        assertThat(ledger.ask(successor).granted()).isTrue();
+    }
+
+    @Test
+    void aLaterSeatRetiresTheOneThatABackupWouldName() {
+        introduce(SEAT, "west");
+        introduce(new Seat(SEAT.link(), 1), "west");
+
+        assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
     }
 
     @Test
@@ -78,7 +101,7 @@ class WitnessLedgerTest {
     private Standing introduce(Seat seat, String cluster) {
         UUID boot = ledger.tell(new TellWitness(seat, cluster, CURRENT, false, null))
                 .boot();
-        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot));
+        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true));
     }
 
     private boolean grantsToEast(Seat seat, Ticket ticket) {

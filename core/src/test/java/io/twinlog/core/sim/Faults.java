@@ -72,6 +72,12 @@ final class Faults {
     }
 
     void revive(SimCluster cluster) {
+        if (world.clock.millis() < cluster.restoredAt) {
+            return;
+        }
+        if (cluster.dead) {
+            cluster.changeController(0);
+        }
         cluster.dead = false;
         SimCluster.BROKER_IDS.forEach(id -> restart(cluster, id));
     }
@@ -94,7 +100,7 @@ final class Faults {
         }
     }
 
-    private void cutRegionsApart() {
+    void cutRegionsApart() {
         long millis = until("the regions are cut apart") - world.clock.millis();
         world.network.cut("east", "west", millis);
         world.network.cut("west", "east", millis);

@@ -54,6 +54,8 @@ final class Promises {
     int switchovers;
     int failovers;
     int takenBack;
+    int restores;
+    private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
     boolean oneWriterWaived;
 
@@ -74,6 +76,13 @@ final class Promises {
 
     long copied(int generation) {
         return copied.getOrDefault(generation, 0L);
+    }
+
+    /** What a cluster wrote or recorded is gone with its disks, and its generations may be written again. */
+    void forgot(SimCluster cluster) {
+        restores++;
+        promotions.removeIf(promoted -> promoted.cluster() == cluster);
+        doubtfulGeneration = highestGeneration + 1;
     }
 
     void copy(int generation, long offset) {
@@ -180,7 +189,7 @@ final class Promises {
 
     void checkAtEnd() {
         losslessCut.forEach((generation, cut) -> {
-            if (cut != written(generation)) {
+            if (cut != written(generation) && generation > doubtfulGeneration) {
                 fail(
                         Invariant.SWITCHOVER_LOSES_NOTHING,
                         "generation " + generation + " was cut at " + cut + " of " + written(generation));

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class ProtocolSimulationTest {
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 3000);
+    private static final long FIRST_SEED = Long.getLong("simulation.from", 0);
     private static final int SEEDS_TO_FIND_A_WEAKENING = 20_000;
 
     @Test
@@ -32,14 +33,16 @@ class ProtocolSimulationTest {
         LongAdder failovers = new LongAdder();
 
         LongAdder takenBack = new LongAdder();
+        LongAdder restores = new LongAdder();
         LongAdder waived = new LongAdder();
-        List<String> broken = LongStream.range(0, SEEDS)
+        List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .mapToObj(seed -> {
                     Promises promises = new World(seed, Weakening.NONE, null).run();
                     switchovers.add(promises.switchovers);
                     failovers.add(promises.failovers);
                     takenBack.add(promises.takenBack);
+                    restores.add(promises.restores);
                     waived.add(promises.oneWriterWaived ? 1 : 0);
                     return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
                 })
@@ -47,21 +50,22 @@ class ProtocolSimulationTest {
                 .toList();
 
         System.out.printf(
-                "%d seeds, %s switchovers, %s failovers, %s handovers taken back, %s runs with P2 waived%n",
-                SEEDS, switchovers, failovers, takenBack, waived);
+                "%d seeds, %s switchovers, %s failovers, %s handovers taken back, %s clusters that forgot, %s runs with P2 waived%n",
+                SEEDS, switchovers, failovers, takenBack, restores, waived);
         assertThat(broken).isEmpty();
         assertThat(switchovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
+        assertThat(restores.sum()).isGreaterThan(SEEDS / 10);
         assertThat(takenBack.sum()).isPositive();
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
-    void findsTwoWritersWhenOneRuleIsWeakened(Weakening weakening) {
+    void breaksAPromiseWhenOneRuleIsWeakened(Weakening weakening) {
         assertThat(LongStream.range(0, SEEDS_TO_FIND_A_WEAKENING)
                         .parallel()
                         .mapToObj(seed -> new World(seed, weakening, null).run().violation)
-                        .anyMatch(violation -> violation != null && violation.invariant() == Invariant.ONE_WRITER))
+                        .anyMatch(violation -> violation != null && violation.invariant() == weakening.breaks()))
                 .isTrue();
     }
 

@@ -171,7 +171,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
 
     @Override
     public String clusterId() {
-        return cluster.id;
+        return cluster.clusterId;
     }
 
     @Override

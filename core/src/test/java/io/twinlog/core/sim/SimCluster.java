@@ -1,5 +1,8 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.report.FlipReport;
+import java.util.UUID;
+import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -32,7 +35,13 @@ final class SimCluster {
     /** The brokers that have asked to give up their partitions. */
     final Set<Integer> yielded = new TreeSet<>();
 
+    String clusterId;
     Image image;
+
+    /** Counts the times that it has forgotten. No connection outlives one. */
+    int life;
+
+    long restoredAt;
     boolean dead;
     /** Whether the controller has yet to notice what happens to its brokers. */
     boolean unnoticed;
@@ -40,7 +49,8 @@ final class SimCluster {
     long controllerDownUntil;
     long promotingSince;
     private final World world;
-    private final DeletedLinks deleted = new DeletedLinks();
+    private DeletedLinks deleted = new DeletedLinks();
+    private final OwnGrants ownGrants = new OwnGrants();
     private final GrantReads grantReads = new GrantReads();
     private int controllerEpoch;
     private NodeClock controllerClock;
@@ -52,6 +62,7 @@ final class SimCluster {
     SimCluster(World world, String id, boolean plainWriter) {
         this.world = world;
         this.id = id;
+        clusterId = id;
         image = new Image(0, List.of(), Map.of(), BROKER_IDS, plainWriter);
     }
 
@@ -81,8 +92,22 @@ final class SimCluster {
         hasServedGrant = false;
     }
 
+    void returnTo(Image backup) {
+        life++;
+        deleted = new DeletedLinks();
+        highestBand = backup.link() == null ? 0 : backup.link().state().localBand();
+        image = new Image(image.offset() + 1, backup.links(), backup.attachments(), BROKER_IDS, backup.plainWriter());
+    }
+
+    /** As {@code twinlog open} does. */
+    void open() {
+        publish(new Image(image.offset() + 1, image.links(), image.attachments(), image.live(), true));
+    }
+
     Object serve(Call<?> call) {
-        grantReads.active(controllerEpoch, controllerClock.nanos());
+        if (grantReads.active(controllerEpoch, controllerClock.nanos())) {
+            ownGrants.forget();
+        }
         if (call instanceof LeaseCalls.AskSinceGrant ask) {
             return world.weakened(Weakening.ONLY_WITNESS_WAITED_OUT)
                             || (world.weakened(Weakening.CONTROLLER_FORGETS_GRANTS) && !hasServedGrant)
@@ -96,7 +121,9 @@ final class SimCluster {
             boolean stale = world.weakened(Weakening.DEPOSED_GRANTS)
                     && world.clock.millis() < deposedUntil
                     && world.random.nextBoolean();
-            return new Store.Links((stale ? deposed : image).links(), image.offset());
+            Set<UUID> alone = ownGrants.read(image.links(), List.of(read));
+            boolean stored = world.weakened(Weakening.STORED_STATE_GRANTS);
+            return new Store.Links((stale ? deposed : image).links(), image.offset(), stored ? null : alone);
         }
         if (call instanceof Store.CommitLink commit) {
             return commit(commit);
@@ -127,19 +154,36 @@ final class SimCluster {
             Map<String, String> attachments = new HashMap<>(image.attachments());
             attachments.putAll(commit.attachments());
             attachments.values().removeIf(String::isEmpty);
-            store(weaken(before, commit.next()), commit.next() == null ? Map.of() : attachments);
+            Store.CommitLink applied = weaken(before, commit);
+            ownGrants.committed(applied);
+            store(applied.next(), commit.next() == null ? Map.of() : attachments);
         }
         return new Store.Committed(expected, link());
     }
 
-    private Link weaken(Link before, Link next) {
-        boolean handover = before != null
-                && next != null
-                && before.phase() == Phase.FENCED
-                && next.phase().mirrors();
-        return handover && world.weakened(Weakening.PROMOTABLE_AT_HANDOVER)
-                ? forced(next, Phase.FOLLOWING, Arming.ARMED, next.state().order())
-                : next;
+    private Store.CommitLink weaken(Link before, Store.CommitLink commit) {
+        Link next = commit.next();
+        if (next == null || before == null || next.phase() == before.phase()) {
+            return commit;
+        }
+        if (next.phase() == Phase.DEPOSED
+                && world.weakened(Weakening.RESTORED_WRITER_STAYS)
+                && peer().link() != null
+                && peer().link().state().ticket().generation() == next.generation()) {
+            throw SimNetwork.SILENCE;
+        }
+        if (next.phase() != Phase.PROMOTING) {
+            return commit;
+        }
+        Order order = next.state().order();
+        boolean switchover = order.kind() == FlipReport.Kind.SWITCHOVER;
+        return world.weakened(switchover ? Weakening.ALONE_AFTER_HANDOVER : Weakening.ALONE_AFTER_ANY_FAILOVER)
+                ? new Store.CommitLink(
+                        commit.expected(),
+                        forced(next, Phase.PROMOTING, Arming.SOLO, order),
+                        commit.attachments(),
+                        next.state().ticket())
+                : commit;
     }
 
     static Link forced(Link link, Phase phase, Arming arming, Order order) {
@@ -169,6 +213,7 @@ final class SimCluster {
         if (!Objects.equals(before.link(), next)) {
             world.note(() -> id + " stores " + (next == null ? "no link" : next.state()));
             world.promises.stored(this, before, image);
+            world.forgetting.stored(this, before, image);
             world.faults.onTransition();
             if (next != null && next.state().justHandedOver() && before.link().phase() == Phase.FENCED) {
                 world.handedOverTo(peer());

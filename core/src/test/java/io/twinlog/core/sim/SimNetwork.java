@@ -2,6 +2,7 @@ package io.twinlog.core.sim;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -100,18 +101,12 @@ final class SimNetwork {
                     between(witness.url, own.id, () -> reply.accept(result, null));
                 }
             });
-        } else if (to instanceof Address.PeerVia) {
-            SimCluster peer = own.peer();
-            between(
-                    own.id,
-                    peer.id,
-                    () -> enter(
-                            peer,
-                            call,
-                            (result, failure) -> between(peer.id, own.id, () -> reply.accept(result, failure))));
+        } else if (to instanceof Address.PeerVia via) {
+            toPeer(own, via.peer().clusterId(), call, reply);
         } else if (to instanceof Address.Controller) {
+            int life = own.life;
             within(caller, caller, () -> {
-                if (own.controllerAnswers()) {
+                if (own.controllerAnswers() && own.life == life) {
                     completedFuture(call).thenApply(own::serve).whenComplete((result, failure) -> {
                         world.promises.answered(call, failure);
                         within(caller, caller, () -> reply.accept(result, failure));
@@ -121,6 +116,19 @@ final class SimNetwork {
         } else {
             toBroker(caller, to instanceof Address.Broker broker ? broker.id() : caller.driverId(), call, reply);
         }
+    }
+
+    private void toPeer(SimCluster own, String clusterId, Call<?> call, BiConsumer<Object, Throwable> reply) {
+        SimCluster peer = own.peer();
+        BiConsumer<Object, Throwable> back =
+                (result, failure) -> between(peer.id, own.id, () -> reply.accept(result, failure));
+        between(own.id, peer.id, () -> {
+            if (clusterId == null || clusterId.equals(peer.clusterId)) {
+                enter(peer, call, back);
+            } else if (!peer.dead) {
+                back.accept(null, new Refusal("Another cluster answers at this address."));
+            }
+        });
     }
 
     /** A call from outside lands on any broker, which passes it to the one that it takes for the driver. */

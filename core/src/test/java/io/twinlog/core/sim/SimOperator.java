@@ -54,18 +54,58 @@ final class SimOperator {
     void repair(SimCluster cluster) {
         Link link = cluster.link();
         Link peer = cluster.peer().link();
+        boolean peerForgot = peer == null && cluster.peer().life > 0 && !cluster.peer().image.plainWriter();
         if (link == null) {
+            if (world.calm && peer == null && cluster.life + cluster.peer().life > 0 && !cluster.peer().image.plainWriter()) {
+                cluster.open();
+            }
             create(cluster);
         } else if (mourned == cluster.peer()) {
             vouch(cluster);
-        } else if ((peer == null || !peer.spec().id().equals(link.spec().id()))
+        } else if (peerForgot && !link.spec().peerClusterId().equals(cluster.peer().clusterId)) {
+            // The status can only say that another cluster answers. The runbook does the rest.
+            follow(cluster, link.state().inOffice() ? "'twinlog link replace-standby'" : "'twinlog failover'");
+        } else if (!peerForgot
+                && (peer == null || !peer.spec().id().equals(link.spec().id()))
                 // A creation or a deletion ends by itself. An alteration waits for a standby that is gone.
                 && (link.state().change() == null || link.state().change().kind() == Change.Kind.ALTER)) {
             send(cluster, new Operator.DeleteLink(LINK, false));
-        } else if (link.spec().paused() && link.phase() != Phase.DEPOSED) {
+        } else if (link.spec().paused() && link.state().inOffice()) {
             send(cluster, new Operator.AlterLink(LINK, null, null, null, null, null, null, null, null, false));
-        } else if (link.phase() == Phase.DEPOSED || !world.calm) {
+        } else if (!world.calm && world.random.nextBoolean()) {
             flip(cluster, Kind.REJOIN, 0, false);
+        } else {
+            send(cluster, new Steps.DescribeProtocol(LINK));
+        }
+    }
+
+    /** Does what a remedy says to do on this cluster. */
+    private void follow(SimCluster cluster, String advice) {
+        if (advice.contains("'twinlog rejoin' here")) {
+            flip(cluster, Kind.REJOIN, 0, false);
+        } else if (advice.contains("'twinlog link replace-standby'")) {
+            send(cluster, new Operator.ReplaceStandby(LINK, null, List.of("peer"), null, false));
+        } else if (advice.contains("'twinlog failover'") && !cluster.peer().image.plainWriter()) {
+            flip(cluster, Kind.FAILOVER, 0, false);
+        }
+    }
+
+    /** Does what a refusal says. The operator's word is given only once the storm is over, and only if it is true. */
+    private void overcome(SimCluster cluster, Call<?> command, String refusal) {
+        Link peer = cluster.peer().link();
+        if (!world.calm || cluster.link() == null || (peer != null && peer.state().inOffice())) {
+            return;
+        }
+        if (refusal.contains("restart the witness")) {
+            world.witnessOf(cluster.link()).restart(0);
+        } else if (peer == null && refusal.contains("delete it here and create it again")) {
+            send(cluster, new Operator.DeleteLink(LINK, false));
+        } else if (peer == null && refusal.contains("link delete --vouch-peer-dead")) {
+            send(cluster, new Operator.DeleteLink(LINK, true));
+        } else if (refusal.contains("--vouch-peer-dead") && command instanceof Operator.ReplaceStandby) {
+            send(cluster, new Operator.ReplaceStandby(LINK, null, List.of("peer"), null, true));
+        } else if (refusal.contains("repeat with --vouch-peer-dead") && command instanceof Operator.StartFlip) {
+            flip(cluster, Kind.FAILOVER, 0, true);
         }
     }
 
@@ -93,7 +133,7 @@ final class SimOperator {
         }
     }
 
-    private void switchover(SimCluster cluster) {
+    void switchover(SimCluster cluster) {
         flip(cluster, Kind.SWITCHOVER, world.pick(300, 1500, 6000, 30_000), false);
     }
 
@@ -142,7 +182,14 @@ final class SimOperator {
     private void send(SimCluster cluster, Call<?> command) {
         world.network.enter(cluster, command, (answer, failure) -> {
             world.note(() ->
-                    cluster.id + " answers " + command + ": " + (failure == null ? "ok" : Futures.message(failure)));
+                    cluster.id + " answers " + command + ": " + (failure == null ? answer instanceof Steps.ProtocolView view ? view.problems() : "ok" : Futures.message(failure)));
+            if (failure != null) {
+                overcome(cluster, command, Futures.message(failure));
+            } else if (answer instanceof Steps.ProtocolView status) {
+                status.problems().stream()
+                        .filter(problem -> problem.blocking() && !problem.code().equals("peer-silent"))
+                        .forEach(problem -> follow(cluster, problem.remedy()));
+            }
             if (answer instanceof Operator.Progress progress
                     && progress.report() == null
                     && command instanceof Operator.StartFlip flip) {

@@ -43,6 +43,12 @@ final class SimWitness {
 
     Object serve(Call<?> call) {
         if (call instanceof AskWitness ask) {
+            if (world.sealedEarly.contains(ask.ticket())) {
+                return new Grant(false);
+            }
+            if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
+                ledger.tell(new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true));
+            }
             Grant grant = ledger.ask(ask);
             hasGranted |= grant.granted();
             return grant;
@@ -68,11 +74,11 @@ final class SimWitness {
 
     void sealEarly(SimCluster standby) {
         Ticket next = new Ticket(standby.link().generation() + 1, 0);
-        ledger.tell(retold(TellWitness.of(standby.link(), standby.id, null), next, null));
+        ledger.tell(retold(TellWitness.of(standby.link(), standby.clusterId, null), next, null));
         world.sealedEarly.add(next);
     }
 
     private static TellWitness retold(TellWitness told, Ticket floor, UUID boot) {
-        return new TellWitness(told.seat(), told.clusterId(), floor, told.alone(), boot);
+        return new TellWitness(told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors());
     }
 }

@@ -10,8 +10,18 @@ enum Weakening {
     ABORT_ON_TIMEOUT,
     /** A writer that has not armed its standby writes without a lease. */
     LEASELESS,
-    /** The old writer counts as armed as soon as it has handed over. */
-    PROMOTABLE_AT_HANDOVER,
+    /** The new writer grants its own leases, although the old one handed over armed. */
+    ALONE_AFTER_HANDOVER,
+    /** A standby that fails over grants its own leases even if it may be a backup, or have missed a handover. */
+    ALONE_AFTER_ANY_FAILOVER,
+    /** A writer grants its own leases whenever its disks say that it has no armed standby. */
+    STORED_STATE_GRANTS,
+    /** A cluster that was installed again serves applications. */
+    NEW_CLUSTER_IS_OPEN,
+    /** The witness grants a later generation while a lease that it gave the other cluster may run. */
+    WITNESS_GRANTS_BOTH,
+    /** A writer stays in office although its standby knows a later term. Nobody writes again. */
+    RESTORED_WRITER_STAYS,
     /** A restarted witness believes an introduction that was meant for an earlier boot. */
     STALE_HELLO,
     /** The witness is sealed before the standby's own seal is committed, and not again. */
@@ -29,5 +39,9 @@ enum Weakening {
     /** A switchover takes a broker that does not answer to be fenced. */
     SILENCE_CONFIRMS_FENCE,
     /** A new link or witness is armed although a broker has not heard of it. */
-    SILENCE_CONFIRMS_LINK
+    SILENCE_CONFIRMS_LINK;
+
+    Promises.Invariant breaks() {
+        return this == RESTORED_WRITER_STAYS ? Promises.Invariant.CONVERGES : Promises.Invariant.ONE_WRITER;
+    }
 }

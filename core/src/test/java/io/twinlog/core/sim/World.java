@@ -34,6 +34,7 @@ final class World {
     final SimNetwork network;
     final SimOperator operator;
     final Faults faults;
+    final Forgetting forgetting = new Forgetting(this);
     final SimCluster east = new SimCluster(this, "east", true);
     final SimCluster west = new SimCluster(this, "west", false);
     final Map<String, SimWitness> witnesses = new TreeMap<>();
@@ -78,6 +79,10 @@ final class World {
         clock.after(pick(0, 5000, 5000), faults::start);
         if (random.nextInt(6) == 0) {
             clock.after(random.nextLong(STORM_MILLIS), () -> disaster(anyCluster()));
+        } else if (random.nextInt(3) == 0) {
+            for (int left = pick(1, 1, 2, 4); left > 0; left--) {
+                clock.after(random.nextLong(STORM_MILLIS), forgetting::strike);
+            }
         } else {
             handoverIsFatal = random.nextInt(20) == 0;
         }

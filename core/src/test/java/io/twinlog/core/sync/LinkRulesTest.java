@@ -70,6 +70,12 @@ class LinkRulesTest {
         assertThat(ProducerIdRanges.rangeOf(next)).isPositive();
         assertThat(next).isLessThan(Long.MAX_VALUE - (1L << 40));
         assertThat(ProducerIdRanges.nextWhenLinked(clusterId, next + 1000)).isEqualTo(next + 1000);
+
+        long now = 1_800_000_000_000L;
+        long issuedBeforeRestore = ProducerIdRanges.neverIssued(next, now) + 50_000;
+        assertThat(ProducerIdRanges.neverIssued(next, now + 60_000)).isGreaterThan(issuedBeforeRestore);
+        assertThat(ProducerIdRanges.rangeOf(ProducerIdRanges.neverIssued(next, Long.MAX_VALUE)))
+                .isEqualTo(ProducerIdRanges.rangeOf(next));
     }
 
     private static void check(String peer, NameFilter topics, NameFilter groups, String... existing) {

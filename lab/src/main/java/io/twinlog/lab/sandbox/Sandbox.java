@@ -59,6 +59,8 @@ public final class Sandbox implements AutoCloseable {
                 sandbox.processes.startAll(release);
                 if (options.link) {
                     sandbox.link();
+                } else if (options.agent) {
+                    Stream.of(EAST, WEST).parallel().forEach(cluster -> sandbox.twinlog(cluster, "open"));
                 }
                 sandbox.processes.started();
                 return sandbox;

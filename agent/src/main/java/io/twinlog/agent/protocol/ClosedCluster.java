@@ -1,0 +1,75 @@
+package io.twinlog.agent.protocol;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.link.Serving;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.network.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hangs up on applications while the cluster is closed, so that they take it for dead and stay with the other one.
+ * Kafka's own tools still work on the inter-broker listener, to set up users and permissions.
+ */
+public final class ClosedCluster implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(ClosedCluster.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** What Twinlog's calls need. */
+    private static final Set<ApiKeys> ALWAYS_SERVED = EnumSet.of(
+            ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE, ApiKeys.DESCRIBE_CLUSTER);
+
+    private static final Set<ApiKeys> NEVER_SERVED = EnumSet.of(
+            ApiKeys.PRODUCE,
+            ApiKeys.INIT_PRODUCER_ID,
+            ApiKeys.FIND_COORDINATOR,
+            ApiKeys.OFFSET_COMMIT,
+            ApiKeys.TXN_OFFSET_COMMIT,
+            ApiKeys.END_TXN);
+
+    private final Broker broker;
+    private final String interBroker;
+    private volatile Serving serving = Serving.OPEN;
+
+    public ClosedCluster(Broker broker) {
+        this.broker = broker;
+        interBroker = broker.server().config().interBrokerListenerName().value();
+        EnumSet.complementOf(EnumSet.copyOf(ALWAYS_SERVED))
+                .forEach(api -> broker.requests().before(api, this::intercept));
+        passOn(Serving.OpenCluster.class, Access.OPERATE);
+        passOn(Serving.AwaitLinks.class, Access.NODE);
+    }
+
+    private <C extends Call<Serving>> void passOn(Class<C> type, Access access) {
+        broker.calls()
+                .serveAsync(type, access, (call, caller) -> broker.network().call(Address.CONTROLLER, call, TIMEOUT));
+    }
+
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        Serving next = view.serving();
+        if (next.closed() && !next.equals(serving)) {
+            LOG.warn(next.advice());
+        }
+        serving = next;
+    }
+
+    private boolean intercept(Request request) {
+        boolean refused = serving.closed()
+                && (NEVER_SERVED.contains(request.header().apiKey())
+                        || !request.context().listenerName.value().equals(interBroker));
+        if (refused) {
+            broker.requests().apis().requestChannel().closeConnection(request, Map.of());
+        }
+        return refused;
+    }
+}

@@ -1,0 +1,124 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Change;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Serving;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Gives a link to a cluster that was installed again, or restored from before the link. The writer goes on writing. */
+final class Replacement {
+    private final Site site;
+    private final Pilots pilots;
+    private final PeerService peers;
+
+    Replacement(Site site, Pilots pilots, PeerService peers) {
+        this.site = site;
+        this.pilots = pilots;
+        this.peers = peers;
+    }
+
+    /** Changes nothing if the standby has the link, so it may be repeated. */
+    CompletableFuture<Operator.LinkInfo> replace(Operator.ReplaceStandby call, String orderedBy) {
+        Link link = site.named(call.link());
+        if (!link.state().inOffice()) {
+            throw new Refusal("This cluster does not write link '" + link.name() + "'; run the command on the writer. "
+                    + "If that is the one that was lost, run 'twinlog failover' here first.");
+        }
+        Change underWay = link.state().change();
+        if (underWay != null && underWay.kind() == Change.Kind.CREATE) {
+            return awaitStandby(link);
+        }
+        if (underWay != null && underWay.kind() == Change.Kind.DELETE) {
+            throw new Refusal("Link '" + link.name() + "' is being deleted; if its standby is lost, finish that with "
+                    + "'twinlog link delete --vouch-peer-dead', and create it again.");
+        }
+        if (link.phase() != Phase.WRITING) {
+            throw Words.notWriting(link);
+        }
+        LinkSpec spec = link.spec();
+        var bootstrap = Objects.requireNonNullElse(call.standbyBootstrap(), spec.peerBootstrap());
+        return peers.reachPeer(Specs.seenFrom(spec, "", bootstrap, spec.witness()))
+                .thenApply(id -> new Link(Specs.seenFrom(spec, id, bootstrap, spec.witness()), link.state()))
+                .thenCompose(found -> lacksLink(link, found, call)
+                        .thenCompose(lacks ->
+                                lacks ? offer(link, found.spec(), call, orderedBy) : completedFuture(site.describe(link))));
+    }
+
+    private CompletableFuture<Boolean> lacksLink(Link link, Link found, Operator.ReplaceStandby call) {
+        String id = found.spec().peerClusterId();
+        Contacts contacts = pilots.contacts(link);
+        if (id.equals(link.spec().peerClusterId())) {
+            return contacts.require(found, "start it first").thenApply(news -> news.link() == null);
+        }
+        if (id.equals(site.cluster.clusterId())) {
+            throw new Refusal("The standby's addresses lead to this same cluster; give the other cluster's.");
+        }
+        String old = "Cluster " + link.spec().peerClusterId() + ", the standby of link '" + link.name() + "', ";
+        if (!call.vouchPeerDead() && !contacts.writesAlone(link)) {
+            throw new Refusal(old + "could still be promoted, and cluster " + id + " is another one. If the old one "
+                    + "is gone for good, run 'twinlog link replace-standby --vouch-peer-dead'.");
+        }
+        return contacts.peerAnswers(link).thenApply(answers -> {
+            if (answers) {
+                throw new Refusal(old + "still answers; delete the link and create one to the new cluster.");
+            }
+            return true;
+        });
+    }
+
+    private CompletableFuture<Operator.LinkInfo> offer(
+            Link link, LinkSpec spec, Operator.ReplaceStandby call, String orderedBy) {
+        String witness = Objects.requireNonNullElse(
+                call.standbyWitness(), link.state().agreement().peerWitness());
+        LinkSpec theirs = Specs.seenFrom(spec, site.cluster.clusterId(), call.writerBootstrap(), witness);
+        Address standby = Address.peer(spec);
+        Set<UUID> shared = site.cluster.links().stream()
+                .map(Link::spec)
+                .filter(other -> other.peerClusterId().equals(link.spec().peerClusterId()))
+                .map(LinkSpec::id)
+                .collect(Collectors.toSet());
+        String summary = "Cluster " + spec.peerClusterId() + " replaced the lost standby, ordered by " + orderedBy
+                + (call.vouchPeerDead() ? ", who vouched that the old one was dead." : ".");
+        return site.call(standby, new Serving.AwaitLinks(shared), Site.LONG)
+                .thenCompose(closed -> LinkCreation.fit(site, peers, spec, theirs))
+                .thenCompose(fit -> prepare(link, standby, fit))
+                .thenCompose(prepared -> site.commit(
+                        Transitions.replaceStandby(link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
+                        Logbook.note(site, link, "standby-replaced", summary)))
+                .thenCompose(this::awaitStandby);
+    }
+
+    private CompletableFuture<Done> prepare(Link link, Address standby, LinkCreation.Fit fit) {
+        if (fit.standby().highestBand() > link.generation() + 1) {
+            throw new Refusal("The other cluster has been through more flips than link '" + link.name()
+                    + "' has here; delete the link and create it again.");
+        }
+        return site.call(
+                standby, new Steps.PrepareLink(fit.standbySpec(), false, fit.writer()), Site.LONG.multipliedBy(2));
+    }
+
+    private CompletableFuture<Operator.LinkInfo> awaitStandby(Link link) {
+        return site.await(() -> !site.sees(link.spec().id(), state -> state.change() != null), Site.LONG)
+                .thenCompose(ended -> pilots.contacts(link).require(link, "it will be given the link when it is back"))
+                .thenApply(news -> {
+                    if (news.link() == null) {
+                        throw new Refusal("The other cluster has not taken link '" + link.name()
+                                + "'; 'twinlog history' says why. If it was deleted there, delete it here and create it again.");
+                    }
+                    return site.describe(link);
+                });
+    }
+}
