@@ -173,11 +173,11 @@ class LostRegionIT {
     /** Runs the manual's commands. */
     private void replace(String lost) throws IOException {
         String survivor = Sandbox.other(lost);
-        List<String> commands = Files.readAllLines(Path.of(System.getProperty("twinlog.root"), "docs/lost-region.md"))
-                .stream()
-                .map(String::strip)
-                .filter(line -> line.startsWith("twinlog "))
-                .toList();
+        List<String> commands =
+                Files.readAllLines(Path.of(System.getProperty("twinlog.root"), "docs/lost-region.md")).stream()
+                        .map(String::strip)
+                        .filter(line -> line.startsWith("twinlog "))
+                        .toList();
         assertThat(commands).hasSize(3);
         for (String command : commands) {
             String[] words = command.replaceFirst(" --bootstrap-server \\S+", "")
@@ -196,7 +196,9 @@ class LostRegionIT {
         for (int i = 0; i < 8; i++) {
             try (var producer = new KafkaProducer<>(
                     sandbox.clientSettings(sandbox.clients()), new StringSerializer(), new StringSerializer())) {
-                assertThat(producer.send(new ProducerRecord<>(TOPIC, "new")).get().offset())
+                assertThat(producer.send(new ProducerRecord<>(TOPIC, "new"))
+                                .get()
+                                .offset())
                         .isEqualTo(next + i);
             }
         }

@@ -1,12 +1,12 @@
 package io.twinlog.agent.broker;
 
-import io.twinlog.core.link.Serving;
 import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Links;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Serving;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;

@@ -1,7 +1,5 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.controller.TwinlogQuorum;
-import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -17,6 +15,7 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartiti
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.metadata.VersionRange;
 import org.apache.kafka.network.Request;

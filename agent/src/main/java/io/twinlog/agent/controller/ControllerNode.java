@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.core.link.Serving;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
@@ -8,6 +7,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.Serving;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

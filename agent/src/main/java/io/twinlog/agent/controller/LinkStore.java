@@ -1,12 +1,12 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.GrantReads;
 import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.EpochBands;
@@ -56,7 +56,8 @@ final class LinkStore {
                         grantReads().read(log.links(), calls, System.nanoTime());
                         return new Store.Links(log.links(), -1, ownGrants.read(log.links(), calls));
                     })
-                    .thenApply(read -> new Store.Links(read.answer().links(), read.offset(), read.answer().alone()));
+                    .thenApply(read -> new Store.Links(
+                            read.answer().links(), read.offset(), read.answer().alone()));
         }
         return queuedRead.copy();
     }

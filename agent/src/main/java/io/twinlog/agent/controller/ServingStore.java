@@ -44,7 +44,8 @@ public final class ServingStore {
         return change("AwaitLinks", before -> {
             Set<UUID> missing = new HashSet<>(call.links());
             log.links().forEach(link -> missing.remove(link.spec().id()));
-            return before.awaiting(missing, !ProducerIdRanges.isShared(log.quorum().nextProducerId()));
+            return before.awaiting(
+                    missing, !ProducerIdRanges.isShared(log.quorum().nextProducerId()));
         });
     }
 

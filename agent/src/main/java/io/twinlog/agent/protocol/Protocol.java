@@ -1,10 +1,5 @@
 package io.twinlog.agent.protocol;
 
-import io.twinlog.core.call.Loop;
-import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.Futures;
-import io.twinlog.agent.controller.ControllerCalls;
-import io.twinlog.core.call.Address;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
@@ -14,8 +9,13 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.Driver;
@@ -54,12 +54,7 @@ public final class Protocol implements Component {
         this.broker = broker;
         leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
         driverLoop = broker.threads().loop("driver");
-        driver = new Driver(
-                broker.network(),
-                driverLoop,
-                broker,
-                new HistoryArchive(broker),
-                UUID::randomUUID);
+        driver = new Driver(broker.network(), driverLoop, broker, new HistoryArchive(broker), UUID::randomUUID);
         broker.provide(WitnessTransport.class, witness::call);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
         broker.provide(LeaseTimes.class, link -> leases.left(link.spec().id(), link.generation()));
@@ -79,7 +74,8 @@ public final class Protocol implements Component {
         broker.network()
                 .call(Address.CONTROLLER, new ControllerCalls.ClaimProducerIds(), RELOAD_EVERY)
                 .exceptionally(failure -> {
-                    if (Futures.cause(failure) instanceof NoAnswer && !broker.links().isEmpty()) {
+                    if (Futures.cause(failure) instanceof NoAnswer
+                            && !broker.links().isEmpty()) {
                         driverLoop.schedule(RETRY_PAUSE, this::skipIssuedProducerIds);
                     }
                     return null;

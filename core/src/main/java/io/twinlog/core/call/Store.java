@@ -1,14 +1,14 @@
 package io.twinlog.core.call;
 
-import java.util.UUID;
-import io.twinlog.core.link.Ticket;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Ticket;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the active controller serves. */
@@ -20,7 +20,8 @@ public interface Store {
      * @param ask the other cluster's request that this read is to decide, if any
      * @param alone the caller's knowledge that its cluster may grant its own leases, if it has any
      */
-    record ReadLinks(boolean explained, LeaseCalls.@Nullable AskStandby ask, LeaseCalls.@Nullable Alone alone) implements Call<Links> {
+    record ReadLinks(boolean explained, LeaseCalls.@Nullable AskStandby ask, LeaseCalls.@Nullable Alone alone)
+            implements Call<Links> {
         public ReadLinks() {
             this(true, null, null);
         }
@@ -47,8 +48,11 @@ public interface Store {
      * @param attachments JSON by name, of any size; an empty string removes one
      * @param alone a ticket under which the cluster may from now on grant its own leases, until it restarts as a whole
      */
-    record CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments, @Nullable Ticket alone)
-            implements Call<Committed> {
+    record CommitLink(
+            LinkVersion expected,
+            @Nullable Link next,
+            Map<String, String> attachments,
+            @Nullable Ticket alone) implements Call<Committed> {
         public CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments) {
             this(expected, next, attachments, null);
         }

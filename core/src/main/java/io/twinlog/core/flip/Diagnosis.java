@@ -61,9 +61,12 @@ final class Diagnosis {
         boolean armed = link.state().arming() == Arming.ARMED;
         switch (link.phase()) {
             case DEPOSED ->
-                blocking("deposed", "The other cluster has taken over as the writer.", other != null
-                        ? "Run 'twinlog rejoin' here."
-                        : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
+                blocking(
+                        "deposed",
+                        "The other cluster has taken over as the writer.",
+                        other != null
+                                ? "Run 'twinlog rejoin' here."
+                                : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
             case REJOINING ->
                 blocking("joining", "This standby does not hold a whole copy yet.", "Wait for it to catch up.");
             case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", "Wait for it to end.");

@@ -2,17 +2,17 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.link.Ticket;
-import io.twinlog.core.link.LinkState;
-import io.twinlog.core.link.Arming;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Ticket;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +51,8 @@ final class FailoverOrder {
                 .handle((witness, failure) -> obstacle(witness)
                         .map(obstacle -> peerLeads.thenApply(leads -> vouch(order, obstacle, leads)))
                         .orElse(completedFuture(order))
-                        .thenCompose(allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
+                        .thenCompose(
+                                allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
                         .thenCompose(allowed -> call.dryRun()
                                 ? DryRuns.promotion(site, link, allowed)
                                 : seal(pilot.times.checked(allowed))))
@@ -95,7 +96,8 @@ final class FailoverOrder {
     /** The clusters write alternate generations, so that no restore can have both write the same one. */
     private int successorsLastGeneration() {
         Link peer = contacts.peer();
-        Ticket known = contacts.witnessFloor().max((peer == null ? link : peer).state().ticket());
+        Ticket known =
+                contacts.witnessFloor().max((peer == null ? link : peer).state().ticket());
         int highest = Math.max(link.generation(), known.generation());
         return highest + 1 - (highest - link.generation()) % 2;
     }
@@ -107,8 +109,9 @@ final class FailoverOrder {
     private boolean hasNoRival() {
         return contacts.isConfirmed(link)
                 && (link.state().justHandedOver()
-                        || contacts.peerIs(writer -> writer.ticket().equals(link.state().ticket())
-                                && writer.phase().takesWrites()));
+                        || contacts.peerIs(
+                                writer -> writer.ticket().equals(link.state().ticket())
+                                        && writer.phase().takesWrites()));
     }
 
     private CompletableFuture<Boolean> peerLeads() {
@@ -156,7 +159,9 @@ final class FailoverOrder {
         if (contacts.witnessesDiffer()) {
             return Optional.of("its writer was last seen using another witness");
         }
-        if (state.justHandedOver() ? witness.aloneAt().atLeast(state.ticket()) : !state.ticket().atLeast(witness.aloneAt())) {
+        if (state.justHandedOver()
+                ? witness.aloneAt().atLeast(state.ticket())
+                : !state.ticket().atLeast(witness.aloneAt())) {
             return Optional.of("its writer has since continued alone");
         }
         boolean witnessVouches = witness.heard().contains(link.spec().peerClusterId())
@@ -169,7 +174,8 @@ final class FailoverOrder {
     private Order vouch(Order order, String obstacle, boolean peerLeads) {
         String refused = "Link '" + link.name() + "' cannot fail over safely, since " + obstacle + "; ";
         if (!call.vouchPeerDead()) {
-            throw new Refusal(refused + "if you are certain that the other cluster takes no writes, repeat with --vouch-peer-dead.");
+            throw new Refusal(refused
+                    + "if you are certain that the other cluster takes no writes, repeat with --vouch-peer-dead.");
         }
         if (peerLeads) {
             throw new Refusal(refused + "the writer answers, so it is not dead: run 'twinlog switchover'.");

@@ -117,7 +117,8 @@ final class LinkCreation {
         return present.state().change() != null || call.dryRun()
                 ? awaitStandby(present)
                 : replacement.replace(
-                        new Operator.ReplaceStandby(call.name(), null, call.writerBootstrap(), call.standbyWitness(), false),
+                        new Operator.ReplaceStandby(
+                                call.name(), null, call.writerBootstrap(), call.standbyWitness(), false),
                         orderedBy);
     }
 

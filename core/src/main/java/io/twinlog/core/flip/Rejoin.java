@@ -40,7 +40,9 @@ final class Rejoin {
         }
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
-                        && job.contacts.peerIs(peer -> peer.inOffice() && peer.generation() == link.generation() && !Transitions.isArmedWrongly(link.state(), peer)))
+                        && job.contacts.peerIs(peer -> peer.inOffice()
+                                && peer.generation() == link.generation()
+                                && !Transitions.isArmedWrongly(link.state(), peer)))
                 .thenCompose(open -> job.sleep(link.state().justHandedOver() ? clientsHeadStart() : Duration.ZERO))
                 .thenCompose(crossed -> endOwnGeneration(job))
                 .thenCompose(ended -> job.phase(

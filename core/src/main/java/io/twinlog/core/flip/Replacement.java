@@ -53,8 +53,9 @@ final class Replacement {
         return peers.reachPeer(Specs.seenFrom(spec, "", bootstrap, spec.witness()))
                 .thenApply(id -> new Link(Specs.seenFrom(spec, id, bootstrap, spec.witness()), link.state()))
                 .thenCompose(found -> lacksLink(link, found, call)
-                        .thenCompose(lacks ->
-                                lacks ? offer(link, found.spec(), call, orderedBy) : completedFuture(site.describe(link))));
+                        .thenCompose(lacks -> lacks
+                                ? offer(link, found.spec(), call, orderedBy)
+                                : completedFuture(site.describe(link))));
     }
 
     private CompletableFuture<Boolean> lacksLink(Link link, Link found, Operator.ReplaceStandby call) {
@@ -96,7 +97,8 @@ final class Replacement {
                 .thenCompose(closed -> LinkCreation.fit(site, peers, spec, theirs))
                 .thenCompose(fit -> prepare(link, standby, fit))
                 .thenCompose(prepared -> site.commit(
-                        Transitions.replaceStandby(link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
+                        Transitions.replaceStandby(
+                                link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
                         Logbook.note(site, link, "standby-replaced", summary)))
                 .thenCompose(this::awaitStandby);
     }
@@ -115,8 +117,9 @@ final class Replacement {
                 .thenCompose(ended -> pilots.contacts(link).require(link, "it will be given the link when it is back"))
                 .thenApply(news -> {
                     if (news.link() == null) {
-                        throw new Refusal("The other cluster has not taken link '" + link.name()
-                                + "'; 'twinlog history' says why. If it was deleted there, delete it here and create it again.");
+                        throw new Refusal(
+                                "The other cluster has not taken link '" + link.name()
+                                        + "'; 'twinlog history' says why. If it was deleted there, delete it here and create it again.");
                     }
                     return site.describe(link);
                 });

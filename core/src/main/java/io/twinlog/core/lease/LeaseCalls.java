@@ -79,7 +79,13 @@ public interface LeaseCalls {
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
             LinkState state = link.state();
             boolean alone = state.inOffice() && state.arming().grantsItself();
-            return new TellWitness(Seat.of(link), clusterId, state.ticket(), alone, boot, state.phase().mirrors());
+            return new TellWitness(
+                    Seat.of(link),
+                    clusterId,
+                    state.ticket(),
+                    alone,
+                    boot,
+                    state.phase().mirrors());
         }
     }
 

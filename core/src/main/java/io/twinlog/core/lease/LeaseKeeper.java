@@ -84,7 +84,8 @@ public final class LeaseKeeper {
     public void metadataChanged() {
         loop.execute(() -> {
             for (Link link : cluster.links()) {
-                if (link.state().version() != askedAtVersion.getOrDefault(link.spec().id(), 0L)) {
+                if (link.state().version()
+                        != askedAtVersion.getOrDefault(link.spec().id(), 0L)) {
                     witnessGranted.remove(link.spec().id());
                     renew(link);
                 }
@@ -95,7 +96,8 @@ public final class LeaseKeeper {
     /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
     public CompletableFuture<Grant> grant(AskStandby ask) {
         return network.call(Address.CONTROLLER, new Store.ReadLinks(true, ask, null), ASK_TIMEOUT)
-                .thenApply(read -> new Grant(shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask.ticket()))));
+                .thenApply(read ->
+                        new Grant(shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask.ticket()))));
     }
 
     private void tick() {
@@ -127,7 +129,10 @@ public final class LeaseKeeper {
         };
         boolean needed = !witnessGranted.remove(spec.id());
         if (needed) {
-            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()), ASK_TIMEOUT)
+            network.call(
+                            Address.peer(spec),
+                            new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()),
+                            ASK_TIMEOUT)
                     .thenAccept(keep);
         }
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
@@ -144,7 +149,8 @@ public final class LeaseKeeper {
     private CompletableFuture<Grant> askOwnController(UUID id, Ticket ticket) {
         return network.call(Address.CONTROLLER, new Store.ReadLinks(true, null, alone.get(id)), ASK_TIMEOUT)
                 .thenApply(read -> {
-                    boolean granted = read.allowsOwnGrants(id) && shows(read, id, own -> LeaseRules.ownGrants(own, ticket));
+                    boolean granted =
+                            read.allowsOwnGrants(id) && shows(read, id, own -> LeaseRules.ownGrants(own, ticket));
                     if (granted) {
                         alone.put(id, new LeaseCalls.Alone(id, ticket));
                     }

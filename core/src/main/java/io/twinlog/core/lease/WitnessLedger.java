@@ -76,7 +76,8 @@ public final class WitnessLedger {
                 .findAny()
                 .orElseGet(() -> new LastGrant(seat.bootNanos));
         return peers.leftMs(now) > 0
-                && seat.mirrored.getOrDefault(ask.peerClusterId(), -1) != ask.ticket().generation();
+                && seat.mirrored.getOrDefault(ask.peerClusterId(), -1)
+                        != ask.ticket().generation();
     }
 
     public synchronized Standing tell(TellWitness told) {

@@ -12,9 +12,10 @@ public final class Links {
     /** The named link, or else the only one. */
     public static Link choose(List<Link> links, @Nullable String name, Serving serving) {
         if (links.isEmpty()) {
-            throw new Refusal(serving.closed()
-                    ? "This cluster has no link. " + serving.advice().replaceFirst("This cluster", "It")
-                    : "This cluster has no link; make one with 'twinlog link create'.");
+            throw new Refusal(
+                    serving.closed()
+                            ? "This cluster has no link. " + serving.advice().replaceFirst("This cluster", "It")
+                            : "This cluster has no link; make one with 'twinlog link create'.");
         }
         List<Link> matching = links.stream()
                 .filter(link -> name == null || link.name().equals(name))

@@ -54,7 +54,9 @@ class TransitionsTest {
                 .get()
                 .extracting(LinkState::phase, LinkState::arming)
                 .containsExactly(Phase.PROMOTING, Arming.ARMED);
-        assertThat(react(standby, handedOver)).as("restored from before the fence").isEmpty();
+        assertThat(react(standby, handedOver))
+                .as("restored from before the fence")
+                .isEmpty();
         assertThat(handedOver.state().arming()).isEqualTo(Arming.ARMED);
     }
 

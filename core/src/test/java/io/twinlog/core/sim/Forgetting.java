@@ -22,11 +22,14 @@ final class Forgetting {
     void stored(SimCluster cluster, Image before, Image after) {
         Link was = before.link();
         Link now = after.link();
-        if (now == null || (was != null && !was.spec().witness().equals(now.spec().witness()))) {
+        if (now == null
+                || (was != null && !was.spec().witness().equals(now.spec().witness()))) {
             backups.clear();
         }
         Link peer = cluster.peer().link();
-        if (now != null && peer != null && peer.spec().witness().equals(now.spec().witness())) {
+        if (now != null
+                && peer != null
+                && peer.spec().witness().equals(now.spec().witness())) {
             backupsOf(cluster).add(after);
         }
     }
@@ -92,7 +95,8 @@ final class Forgetting {
     }
 
     void restore(SimCluster cluster, Image backup) {
-        world.note(() -> cluster.id + " returns to " + (backup.link() == null ? "nothing" : backup.link().state()));
+        world.note(() -> cluster.id + " returns to "
+                + (backup.link() == null ? "nothing" : backup.link().state()));
         world.faults.kill(cluster);
         cluster.returnTo(backup);
         world.promises.forgot(cluster);

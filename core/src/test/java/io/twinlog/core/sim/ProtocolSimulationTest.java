@@ -2,7 +2,6 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.sim.Promises.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,14 +1,12 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.report.FlipReport;
-import java.util.UUID;
-import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.GrantReads;
 import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.Link;
@@ -16,6 +14,7 @@ import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 
 /** A controller with its metadata log, and three brokers. */
 final class SimCluster {

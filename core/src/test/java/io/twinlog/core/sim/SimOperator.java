@@ -7,7 +7,6 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,9 +53,13 @@ final class SimOperator {
     void repair(SimCluster cluster) {
         Link link = cluster.link();
         Link peer = cluster.peer().link();
-        boolean peerForgot = peer == null && cluster.peer().life > 0 && !cluster.peer().image.plainWriter();
+        boolean peerForgot =
+                peer == null && cluster.peer().life > 0 && !cluster.peer().image.plainWriter();
         if (link == null) {
-            if (world.calm && peer == null && cluster.life + cluster.peer().life > 0 && !cluster.peer().image.plainWriter()) {
+            if (world.calm
+                    && peer == null
+                    && cluster.life + cluster.peer().life > 0
+                    && !cluster.peer().image.plainWriter()) {
                 cluster.open();
             }
             create(cluster);
@@ -85,7 +88,8 @@ final class SimOperator {
             flip(cluster, Kind.REJOIN, 0, false);
         } else if (advice.contains("'twinlog link replace-standby'")) {
             send(cluster, new Operator.ReplaceStandby(LINK, null, List.of("peer"), null, false));
-        } else if (advice.contains("'twinlog failover'") && !cluster.peer().image.plainWriter()) {
+        } else if (advice.contains("'twinlog failover'")
+                && !cluster.peer().image.plainWriter()) {
             flip(cluster, Kind.FAILOVER, 0, false);
         }
     }
@@ -93,7 +97,9 @@ final class SimOperator {
     /** Does what a refusal says. The operator's word is given only once the storm is over, and only if it is true. */
     private void overcome(SimCluster cluster, Call<?> command, String refusal) {
         Link peer = cluster.peer().link();
-        if (!world.calm || cluster.link() == null || (peer != null && peer.state().inOffice())) {
+        if (!world.calm
+                || cluster.link() == null
+                || (peer != null && peer.state().inOffice())) {
             return;
         }
         if (refusal.contains("restart the witness")) {
@@ -181,8 +187,10 @@ final class SimOperator {
 
     private void send(SimCluster cluster, Call<?> command) {
         world.network.enter(cluster, command, (answer, failure) -> {
-            world.note(() ->
-                    cluster.id + " answers " + command + ": " + (failure == null ? answer instanceof Steps.ProtocolView view ? view.problems() : "ok" : Futures.message(failure)));
+            world.note(() -> cluster.id + " answers " + command + ": "
+                    + (failure == null
+                            ? answer instanceof Steps.ProtocolView view ? view.problems() : "ok"
+                            : Futures.message(failure)));
             if (failure != null) {
                 overcome(cluster, command, Futures.message(failure));
             } else if (answer instanceof Steps.ProtocolView status) {
