@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A secured link that was given one address of the writer, whose brokers end each login after two seconds. */
+/** A secured link that was given one address of the writer, whose brokers end each login after a second. */
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConnectionsIT {
@@ -51,7 +51,7 @@ class ConnectionsIT {
                         .secured()
                         .withoutLink()
                         .rttMs(60)
-                        .setting("listener.name.peer.connections.max.reauth.ms", "2000"));
+                        .setting("listener.name.peer.connections.max.reauth.ms", "1000"));
         bootstrap = sandbox.east().brokers().get(0);
         sandbox.twinlog(
                 EAST,
@@ -64,7 +64,7 @@ class ConnectionsIT {
                 "--standby-witness=" + sandbox.west().witnessUrl(),
                 "--exclude-principals=%s|%s".formatted(User.OPERATOR.login(), User.MONITOR.login()));
         try (Admin admin = Admin.create(
-                sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()))) {
+                sandbox.clientSettings(sandbox.east().direct()))) {
             admin.createTopics(List.of(new NewTopic(PAYMENTS.topic(), 1, (short) 3)))
                     .all()
                     .get();
@@ -84,6 +84,11 @@ class ConnectionsIT {
                 Admin standby = standby()) {
             awaitCopied(standby, write(producer), Duration.ofMinutes(1));
             for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30); endNanos - System.nanoTime() > 0; ) {
+                // Steady records keep several answers on their way whenever a login begins.
+                for (int record = 0; record < 100; record++) {
+                    producer.send(new ProducerRecord<>(PAYMENTS.topic(), "credit"));
+                    Thread.sleep(10);
+                }
                 // A stalled feed gives up after ten seconds.
                 awaitCopied(standby, write(producer), Duration.ofSeconds(8));
             }
@@ -122,12 +127,12 @@ class ConnectionsIT {
 
     private static KafkaProducer<String, String> producer() {
         return new KafkaProducer<>(
-                sandbox.clientSettings(User.OPERATOR, sandbox.east().direct()),
+                sandbox.clientSettings(sandbox.east().direct()),
                 new StringSerializer(),
                 new StringSerializer());
     }
 
     private static Admin standby() {
-        return Admin.create(sandbox.clientSettings(User.OPERATOR, sandbox.west().direct()));
+        return Admin.create(sandbox.clientSettings(sandbox.west().direct()));
     }
 }

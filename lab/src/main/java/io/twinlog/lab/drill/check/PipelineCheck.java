@@ -1,5 +1,6 @@
 package io.twinlog.lab.drill.check;
 
+import org.jspecify.annotations.Nullable;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
@@ -13,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 
-/** P5: the read-process-write pipeline makes one result of each surviving input, and no other. */
+/** P5 and P3: the transactional pipeline makes one result of each surviving input and no other, and the plain one at least one. */
 final class PipelineCheck implements Check {
     private final Evidence evidence;
     private final Map<Long, Sent> inputs = new ConcurrentHashMap<>();
@@ -26,6 +27,12 @@ final class PipelineCheck implements Check {
 
     /** Inputs that the pipeline may have read, although the final log lacks them. */
     private final Set<Long> vanished = ConcurrentHashMap.newKeySet();
+
+    /** The inputs of which the plain pipeline made a result, and whether one survived or was lost by no fault of a failover. */
+    private final Map<Long, Boolean> plainResults = new ConcurrentHashMap<>();
+
+    /** Inputs that took an offset which the pipelines may have passed before an unclean election. */
+    private final Set<Long> mayBeUnread = ConcurrentHashMap.newKeySet();
 
     private record Result(long source, long offset, long sentUs) {}
 
@@ -40,7 +47,18 @@ final class PipelineCheck implements Check {
             examineInputs(partition);
         } else if (topic == Layout.OUTPUT_TOPIC) {
             examineResults(partition);
+        } else if (topic == evidence.layout().plainResultsTopic()) {
+            partition.made.forEach(made -> plainResults.merge(
+                    made.source(), isAccountedFor(partition, partition.sent.get(made.transaction())), Boolean::logicalOr));
         }
+    }
+
+    private static boolean isAccountedFor(PartitionHistory partition, @Nullable Sent result) {
+        return result == null
+                || !result.acknowledged()
+                || partition.log.holds(result)
+                || partition.expired(result.offset())
+                || partition.tears.discarded(result);
     }
 
     private void examineInputs(PartitionHistory partition) {
@@ -50,6 +68,7 @@ final class PipelineCheck implements Check {
                 inputs.put(read.id(), sent);
                 if (tears.reused(sent, read.offset())) {
                     mayLack.add(read.id());
+                    mayBeUnread.add(read.id());
                 }
                 if (tears.resent(sent, read.offset())) {
                     mayRepeat.add(read.id());
@@ -77,6 +96,16 @@ final class PipelineCheck implements Check {
                         .ifPresent(sent -> results.add(new Result(read.source(), read.offset(), sent.sentUs()))));
     }
 
+    private void requirePlainResult(long id, Sent input) {
+        if (!plainResults.getOrDefault(id, false) && input.doneUs() <= evidence.timeline().endUs() && !mayBeUnread.contains(id)) {
+            evidence.findings()
+                    .add(
+                            Rule.PIPELINE_AT_LEAST_ONCE,
+                            evidence.layout().name(input.partition()) + ": " + PartitionHistory.describe(input)
+                                    + (plainResults.containsKey(id) ? " was not processed again after its result was lost" : " was never processed"));
+        }
+    }
+
     @Override
     public void conclude() {
         Map<Long, List<Result>> bySource = results.stream().collect(Collectors.groupingBy(Result::source));
@@ -92,6 +121,7 @@ final class PipelineCheck implements Check {
                                         + made.stream().map(Result::offset).toList());
             }
         });
+        inputs.forEach(this::requirePlainResult);
         for (Result result : results) {
             if (!inputs.containsKey(result.source()) && !vanished.contains(result.source())) {
                 evidence.findings()

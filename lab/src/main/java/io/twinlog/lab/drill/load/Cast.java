@@ -34,9 +34,13 @@ record Cast(Stage stage, Shard shard) {
     }
 
     List<Worker> pipeline() {
-        return IntStream.range(0, shard.owns(0) ? Pipeline.MEMBERS : 0)
-                .<Worker>mapToObj(i -> new Pipeline(stage, new Client(Role.PIPELINE, i)))
-                .toList();
+        List<Worker> workers = new ArrayList<>();
+        if (shard.owns(0)) {
+            IntStream.range(0, Pipeline.MEMBERS)
+                    .forEach(i -> workers.add(new Pipeline(stage, new Client(Role.PIPELINE, i))));
+            workers.add(new PlainPipeline(stage));
+        }
+        return workers;
     }
 
     List<Worker> readers() {

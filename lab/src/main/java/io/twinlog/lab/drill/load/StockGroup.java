@@ -1,5 +1,10 @@
 package io.twinlog.lab.drill.load;
 
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.util.stream.Collectors;
+import java.util.Collection;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
@@ -17,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class StockGroup extends Worker {
     private static final long COMMIT_US = Clock.SECOND_US / 2;
     private static final long RESUME_US = 10 * Clock.SECOND_US;
+    private static final long PAUSE_US = 7 * Clock.SECOND_US;
 
     private final Map<TopicPartition, Long> committed = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> processed = new HashMap<>();
     private int unanswered;
 
     StockGroup(Stage stage, Client client) {
@@ -30,15 +37,12 @@ final class StockGroup extends Worker {
         Layout layout = stage.layout;
         boolean resumes = client.groupStyle() == Client.GroupStyle.RESUMING;
         String protocol = client.groupStyle() == Client.GroupStyle.CONSUMER_PROTOCOL ? "consumer" : "classic";
-        try (var consumer = stage.consumer(
-                client,
-                Map.of(
-                        "group.id",
-                        layout.kafkaName(client),
-                        "group.protocol",
-                        protocol,
-                        "isolation.level",
-                        "read_committed"))) {
+        Map<String, Object> settings = new HashMap<>(
+                Map.of("group.id", layout.kafkaName(client), "group.protocol", protocol, "isolation.level", "read_committed"));
+        if (client.habit() == Client.Habit.STATIC_ID) {
+            settings.put("group.instance.id", layout.kafkaName(client));
+        }
+        try (var consumer = stage.consumer(client, settings)) {
             List<TopicPartition> partitions =
                     layout.partitionsOf(client).mapToObj(layout::name).toList();
             if (resumes) {
@@ -47,20 +51,32 @@ final class StockGroup extends Worker {
                 consumer.subscribe(partitions.stream()
                         .map(TopicPartition::topic)
                         .distinct()
-                        .toList());
+                        .toList(), new ForgetOnRevocation());
             }
             unanswered = 0;
             long commitUs = 0;
             long resumeUs = Clock.nowUs() + stage.random(client).nextLong(RESUME_US);
             Drain drain = new Drain(layout, consumer, stage.finalEnds);
             while (!drain.over()) {
-                drain.poll().forEach(record -> stage.events.accept(stage.read(client, record)));
+                for (var record : drain.poll()) {
+                    stage.events.accept(stage.read(client, record));
+                    processed.put(new TopicPartition(record.topic(), record.partition()), new OffsetAndMetadata(record.offset() + 1));
+                }
+                if (client.habit() == Client.Habit.PAUSES) {
+                    pauseAnother(consumer);
+                }
                 ready |= !consumer.assignment().isEmpty();
                 long nowUs = Clock.nowUs();
                 boolean resumeDue = resumes && nowUs >= resumeUs && stage.producing;
                 if (nowUs >= commitUs && !resumeDue) {
                     unanswered++;
-                    consumer.commitAsync((offsets, error) -> noteCommit(offsets, error, nowUs));
+                    OffsetCommitCallback note = (offsets, error) -> noteCommit(offsets, error, nowUs);
+                    if (client.habit() == Client.Habit.COMMITS_WITHOUT_EPOCHS) {
+                        consumer.commitAsync(Map.copyOf(processed), note);
+                        processed.clear();
+                    } else {
+                        consumer.commitAsync(note);
+                    }
                     commitUs = nowUs + COMMIT_US;
                 }
                 // Asking for the offsets while a commit is under way could rightly give the older ones.
@@ -71,6 +87,26 @@ final class StockGroup extends Worker {
                 }
             }
         }
+    }
+
+    /** What an application that commits its own offsets must do. */
+    private final class ForgetOnRevocation implements ConsumerRebalanceListener {
+        @Override
+        public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            processed.keySet().removeAll(partitions);
+        }
+
+        @Override
+        public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+    }
+
+    /** Keeps every other partition paused, and swaps them every few seconds. */
+    private void pauseAnother(KafkaConsumer<byte[], byte[]> consumer) {
+        long turn = Clock.nowUs() / PAUSE_US;
+        var paused = consumer.assignment().stream()
+                .collect(Collectors.partitioningBy(one -> stage.producing && (one.partition() + turn) % 2 == 0));
+        consumer.pause(paused.get(true));
+        consumer.resume(paused.get(false));
     }
 
     private void noteCommit(

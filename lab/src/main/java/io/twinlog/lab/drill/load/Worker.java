@@ -67,8 +67,8 @@ abstract class Worker implements Runnable {
         }
     }
 
-    /** Sends a record and records its answer. */
-    final void send(Producer<byte[], byte[]> producer, Draft draft) {
+    /** Sends a record and records its answer. Returns its ID. */
+    final long send(Producer<byte[], byte[]> producer, Draft draft) {
         long id = client.id(++records);
 
         producer.send(record(id, draft), (metadata, error) -> {
@@ -90,6 +90,7 @@ abstract class Worker implements Runnable {
                 stage.failed(client, error);
             }
         });
+        return id;
     }
 
     private ProducerRecord<byte[], byte[]> record(long id, Draft draft) {

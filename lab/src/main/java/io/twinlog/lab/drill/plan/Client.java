@@ -28,7 +28,8 @@ public record Client(Role role, int index) {
         SCANNER,
         COMMITTED_SCANNER,
         /** Stands for one cluster's quarantine export. */
-        QUARANTINE;
+        QUARANTINE,
+        PLAIN_PIPELINE;
 
         public Client at(Site site) {
             return new Client(this, site.ordinal());
@@ -41,6 +42,15 @@ public record Client(Role role, int index) {
         CONSUMER_PROTOCOL,
         /** It assigns them itself, and every so often forgets its place and resumes from its commits. */
         RESUMING
+    }
+
+    /** What a group's member does that a plain one does not. */
+    public enum Habit {
+        NONE,
+        /** Now and then it pauses a partition for a few seconds, with records in its buffer. */
+        PAUSES,
+        STATIC_ID,
+        COMMITS_WITHOUT_EPOCHS
     }
 
     public static Client decode(int code) {
@@ -82,11 +92,17 @@ public record Client(Role role, int index) {
         return GroupStyle.values()[index % GroupStyle.values().length];
     }
 
+    public Habit habit() {
+        return groupStyle() == GroupStyle.RESUMING
+                ? Habit.NONE
+                : Habit.values()[index / GroupStyle.values().length % Habit.values().length];
+    }
+
     /** The name, with whatever sets this client apart from others in its role. */
     public String withStyle() {
         return switch (role) {
             case GROUP ->
-                this + " (" + groupStyle().name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")";
+                (this + " (" + groupStyle() + (habit() == Habit.NONE ? "" : ", " + habit()) + ")").toLowerCase(Locale.ROOT).replace('_', ' ');
             case TRANSACTOR, PIPELINE ->
                 this + " (transaction protocol " + (usesFirstTransactionProtocol() ? 1 : 2) + ")";
             default -> toString();

@@ -104,6 +104,10 @@ public final class Layout {
         return IntStream.range(firstLedger, firstPlain).toArray();
     }
 
+    public int plainResultsTopic() {
+        return firstPlain;
+    }
+
     public int[] plainTopics() {
         return IntStream.range(firstPlain, profile.topics()).toArray();
     }

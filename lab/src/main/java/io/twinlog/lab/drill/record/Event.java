@@ -52,7 +52,11 @@ public sealed interface Event {
     /** The key of a record that was sent to a compacted topic. */
     record Keyed(int partition, long id, int key, boolean tombstone) implements Event {}
 
-    /** The pipeline sent this partition a result of an input. */
+    /**
+     * A pipeline sent this partition a result of an input.
+     *
+     * @param transaction for the plain pipeline, the result's own ID
+     */
     record Made(int partition, long transaction, long source) implements Event {}
 
     /**

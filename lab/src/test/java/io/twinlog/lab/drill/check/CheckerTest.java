@@ -13,6 +13,7 @@ import static io.twinlog.lab.drill.check.Story.read;
 import static io.twinlog.lab.drill.check.Story.us;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
@@ -54,7 +55,7 @@ class CheckerTest {
         assertThat(verdict.violations()).isEmpty();
         assertThat(verdict.figures()).containsEntry("failover_s", 11.0).containsEntry("rejoin_s", 5.0);
         assertThat(verdict.flips().get(0).recordsLost()).isEqualTo(6);
-        assertThat(verdict.flips().get(0).lastWrite().seconds()).isEqualTo(6.51);
+        assertThat(verdict.flips().get(0).lastRead().seconds()).isEqualTo(6.51);
         assertThat(verdict.flips().get(0).writeGapS()).isEqualTo(6.51);
     }
 
@@ -232,6 +233,17 @@ class CheckerTest {
     void p5CatchesAResultWhoseInputWasLost() throws IOException {
         story.store(story.send(OUTPUT, PRODUCER, 0, 10, 55), story.lost(INPUT).id());
         assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "but its input");
+    }
+
+    @Test
+    void p3CatchesAnInputWhosePlainResultWasLostAndNotMadeAgain() throws IOException {
+        long input = story.stored(INPUT, 2).id();
+        story.events.removeIf(event -> event instanceof Made made && made.source() == input);
+        assertBroken(Rule.PIPELINE_AT_LEAST_ONCE, "was never processed");
+        story.events.add(new Made(PLAIN, story.lost(PLAIN).id(), input));
+        assertBroken(Rule.PIPELINE_AT_LEAST_ONCE, "not processed again");
+        story.events.add(new Made(PLAIN, story.stored(PLAIN, 4).id(), input));
+        story.assertPasses();
     }
 
     @Test

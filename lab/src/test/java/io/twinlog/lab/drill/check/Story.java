@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
@@ -100,6 +101,7 @@ final class Story implements Recording {
             store(
                     send(OUTPUT, PIPELINE, transaction, 5 + offset, 50),
                     stored(INPUT, offset).id());
+            events.add(new Made(PLAIN, stored(PLAIN, 0).id(), stored(INPUT, offset).id()));
             events.add(new Ended(transaction, 1, Outcome.COMMITTED, us(50), us(50), us(51)));
         }
         events.add(new Ended(KEPT, 2, Outcome.COMMITTED, us(20), us(21), us(21)));

@@ -142,6 +142,7 @@ class TearsTest {
         long transaction = pipeline.id(9);
         Sent input = story.send(INPUT, PRODUCER, 0, 5, 52);
         story.store(input);
+        story.events.add(new Made(PLAIN, story.stored(PLAIN, 4).id(), input.id()));
         tear(OUTPUT, 10, 12, transaction);
         story.assertBroken(Rule.PIPELINE_EXACTLY_ONCE, "has 0 results");
 
