@@ -5,9 +5,11 @@ import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,6 +65,22 @@ final class Aligner {
         /** Whether it drops records that the source has too, because one side has compacted. */
         boolean copiesAgain() {
             return alignment.restart() == Restart.SOURCE_CLEANED || alignment.restart() == Restart.COPY_CLEANED;
+        }
+
+        /**
+         * Followers truncate only to where their leader now begins, and would keep the suffix below that, behind a log
+         * start that a crash can lose. So the log first starts again where the suffix did, and passes the gap later.
+         */
+        boolean dropsSuffixOnly() {
+            return alignment.restart() == Restart.GAP && hasSuffix();
+        }
+
+        Absences.Past sourcesPast() {
+            return new Absences.Past(copy.leader.id(), source.log().lineage(), route.sourceEpoch());
+        }
+
+        boolean passesGap() {
+            return alignment.restart() == Restart.GAP && !hasSuffix();
         }
 
         boolean changesLog() {
@@ -124,6 +143,12 @@ final class Aligner {
             if (source == null) {
                 throw new NoAnswer("its leader on the writer is not ready");
             }
+            if (source.damagedNear() != null) {
+                copy.compaction.aligned();
+                copy.postpone(Copy.Trouble.fault("the log of the writer's broker " + route.leader()
+                        + " is corrupt near offset " + source.damagedNear()));
+                return;
+            }
             Plan plan = plan(
                     link,
                     copy,
@@ -133,14 +158,20 @@ final class Aligner {
                             copy.leader.log(),
                             cleanedBelow,
                             source.log().lineage().eras()));
-            (plan.changesLog() ? changes : aligned).add(plan);
+            if (plan.passesGap() && !copy.leader.followersReach(0)) {
+                copy.postpone(null);
+            } else {
+                (plan.changesLog() ? changes : aligned).add(plan);
+            }
         }));
         attach(link, withLostCommitsSaved(link, aligned));
+        holdIfRestored(link, described.stamp(), changes);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
         changes.removeIf(Aligner::awaitsCauses);
         List<Plan> saved = inParallel(
                 changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
+        noteForFollowers(link, saved);
         refills.begin(link, sourceEnds(saved.stream().filter(Plan::copiesAgain)));
         attach(
                 link,
@@ -148,6 +179,38 @@ final class Aligner {
                         .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
                         .toList());
         owner.wake();
+    }
+
+    /** Takes out the plans that would drop records for a writer whose metadata has gone back. */
+    private void holdIfRestored(Link link, long writersStamp, List<Plan> changes) {
+        List<Plan> dropping =
+                changes.stream().filter(plan -> !plan.own().isEmpty()).toList();
+        Set<PartitionId> ids =
+                dropping.stream().map(plan -> plan.copy().sharedId()).collect(Collectors.toSet());
+        if (!ids.isEmpty() && !broker.service(Restores.class).mayDrop(link, writersStamp, ids)) {
+            changes.removeIf(plan -> !plan.own().isEmpty());
+            dropping.forEach(plan -> plan.copy()
+                    .postpone(new Copy.Trouble(
+                            Copy.Trouble.Kind.RESTORED,
+                            "the restored writer lacks offsets "
+                                    + plan.alignment().keepBelow() + " to "
+                                    + plan.own().end())));
+        }
+    }
+
+    /** A follower that misses a truncation must not bring back what it dropped. A rejoin has notes of its own. */
+    private void noteForFollowers(Link link, List<Plan> plans) {
+        if (!isRejoin(link) && broker.protocolWith(link) >= ProtocolVersion.THIRD) {
+            Map<Leader, Absences.Past> sources = plans.stream()
+                    .filter(Plan::hasSuffix)
+                    .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
+            broker.service(Mirror.class).absences.noteTruncated(link, sources);
+        }
+    }
+
+    /** What the writer had deleted before the link was made is no gap. */
+    private static boolean reportsGap(Link link, Plan plan) {
+        return plan.passesGap() && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING || isRejoin(link));
     }
 
     private static boolean isRejoin(Link link) {
@@ -174,7 +237,7 @@ final class Aligner {
         Alignment.Log theirs = new Alignment.Log(
                 source.log().lineage(),
                 copy.compaction.cleanedBelow(route.leader(), source.log()),
-                Math.min(source.log().conflict(), copy.conflict()));
+                source.log().conflict());
         Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cut());
         if (alignment.restart() == Restart.NONE
                 && alignment.keepBelow() > own.lineage().start()
@@ -308,7 +371,6 @@ final class Aligner {
         for (Plan plan : plans) {
             Leader leader = plan.copy().leader;
             long keepBelow = plan.alignment().keepBelow();
-            Restart restart = plan.alignment().restart();
             if (plan.copy().shadow != null) {
                 continue;
             }
@@ -317,8 +379,7 @@ final class Aligner {
                         Losses.Kind.TRUNCATION,
                         leader.range(keepBelow, plan.own().end()));
             }
-            // What the writer had deleted before the link was made is no gap.
-            if (restart == Restart.GAP && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING)) {
+            if (reportsGap(link, plan)) {
                 add.accept(Losses.Kind.GAP, leader.range(keepBelow, plan.sourceStart()));
             } else if (plan.copiesAgain()) {
                 add.accept(Losses.Kind.RECOPY, leader.range(plan.own().start(), keepBelow));
@@ -337,6 +398,8 @@ final class Aligner {
                 () -> {
                     if (plan.alignment().restart() == Restart.NONE) {
                         leader.truncate(plan.alignment().keepBelow());
+                    } else if (plan.dropsSuffixOnly()) {
+                        leader.restart(plan.alignment().keepBelow());
                     } else {
                         leader.restart(plan.sourceStart());
                     }
@@ -352,7 +415,7 @@ final class Aligner {
         // The new epoch also shows this broker its own note of a refill.
         if (applied && (plan.copiesAgain() || (plan.hasSuffix() && copy.shadow == null))) {
             copy.truncated();
-        } else if (!applied) {
+        } else if (!applied || plan.dropsSuffixOnly()) {
             copy.postpone(null);
         }
     }
