@@ -63,8 +63,7 @@ class ConnectionsIT {
                 "--witness=" + sandbox.east().witnessUrl(),
                 "--standby-witness=" + sandbox.west().witnessUrl(),
                 "--exclude-principals=%s|%s".formatted(User.OPERATOR.login(), User.MONITOR.login()));
-        try (Admin admin = Admin.create(
-                sandbox.clientSettings(sandbox.east().direct()))) {
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
             admin.createTopics(List.of(new NewTopic(PAYMENTS.topic(), 1, (short) 3)))
                     .all()
                     .get();
@@ -127,9 +126,7 @@ class ConnectionsIT {
 
     private static KafkaProducer<String, String> producer() {
         return new KafkaProducer<>(
-                sandbox.clientSettings(sandbox.east().direct()),
-                new StringSerializer(),
-                new StringSerializer());
+                sandbox.clientSettings(sandbox.east().direct()), new StringSerializer(), new StringSerializer());
     }
 
     private static Admin standby() {

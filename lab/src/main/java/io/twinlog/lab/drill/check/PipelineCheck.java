@@ -1,6 +1,5 @@
 package io.twinlog.lab.drill.check;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** P5 and P3: the transactional pipeline makes one result of each surviving input and no other, and the plain one at least one. */
 final class PipelineCheck implements Check {
@@ -49,7 +49,9 @@ final class PipelineCheck implements Check {
             examineResults(partition);
         } else if (topic == evidence.layout().plainResultsTopic()) {
             partition.made.forEach(made -> plainResults.merge(
-                    made.source(), isAccountedFor(partition, partition.sent.get(made.transaction())), Boolean::logicalOr));
+                    made.source(),
+                    isAccountedFor(partition, partition.sent.get(made.transaction())),
+                    Boolean::logicalOr));
         }
     }
 
@@ -97,12 +99,16 @@ final class PipelineCheck implements Check {
     }
 
     private void requirePlainResult(long id, Sent input) {
-        if (!plainResults.getOrDefault(id, false) && input.doneUs() <= evidence.timeline().endUs() && !mayBeUnread.contains(id)) {
+        if (!plainResults.getOrDefault(id, false)
+                && input.doneUs() <= evidence.timeline().endUs()
+                && !mayBeUnread.contains(id)) {
             evidence.findings()
                     .add(
                             Rule.PIPELINE_AT_LEAST_ONCE,
                             evidence.layout().name(input.partition()) + ": " + PartitionHistory.describe(input)
-                                    + (plainResults.containsKey(id) ? " was not processed again after its result was lost" : " was never processed"));
+                                    + (plainResults.containsKey(id)
+                                            ? " was not processed again after its result was lost"
+                                            : " was never processed"));
         }
     }
 

@@ -32,8 +32,8 @@ final class PlainPipeline extends Worker {
                 for (var input : inputs) {
                     int partition = layout.plainResultsTopic() * layout.width() + input.partition();
                     long result = send(producer, Draft.small(partition, Clock.nowUs()));
-                    stage.events.accept(
-                            new Made(partition, result, stage.read(client, input).id()));
+                    stage.events.accept(new Made(
+                            partition, result, stage.read(client, input).id()));
                 }
                 producer.flush();
                 if (!inputs.isEmpty()) {

@@ -1,20 +1,20 @@
 package io.twinlog.lab.drill.load;
 
-import org.apache.kafka.clients.consumer.OffsetCommitCallback;
-import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import java.util.stream.Collectors;
-import java.util.Collection;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Unanswered;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +37,8 @@ final class StockGroup extends Worker {
         Layout layout = stage.layout;
         boolean resumes = client.groupStyle() == Client.GroupStyle.RESUMING;
         String protocol = client.groupStyle() == Client.GroupStyle.CONSUMER_PROTOCOL ? "consumer" : "classic";
-        Map<String, Object> settings = new HashMap<>(
-                Map.of("group.id", layout.kafkaName(client), "group.protocol", protocol, "isolation.level", "read_committed"));
+        Map<String, Object> settings = new HashMap<>(Map.of(
+                "group.id", layout.kafkaName(client), "group.protocol", protocol, "isolation.level", "read_committed"));
         if (client.habit() == Client.Habit.STATIC_ID) {
             settings.put("group.instance.id", layout.kafkaName(client));
         }
@@ -48,10 +48,12 @@ final class StockGroup extends Worker {
             if (resumes) {
                 consumer.assign(partitions);
             } else {
-                consumer.subscribe(partitions.stream()
-                        .map(TopicPartition::topic)
-                        .distinct()
-                        .toList(), new ForgetOnRevocation());
+                consumer.subscribe(
+                        partitions.stream()
+                                .map(TopicPartition::topic)
+                                .distinct()
+                                .toList(),
+                        new ForgetOnRevocation());
             }
             unanswered = 0;
             long commitUs = 0;
@@ -60,7 +62,9 @@ final class StockGroup extends Worker {
             while (!drain.over()) {
                 for (var record : drain.poll()) {
                     stage.events.accept(stage.read(client, record));
-                    processed.put(new TopicPartition(record.topic(), record.partition()), new OffsetAndMetadata(record.offset() + 1));
+                    processed.put(
+                            new TopicPartition(record.topic(), record.partition()),
+                            new OffsetAndMetadata(record.offset() + 1));
                 }
                 if (client.habit() == Client.Habit.PAUSES) {
                     pauseAnother(consumer);

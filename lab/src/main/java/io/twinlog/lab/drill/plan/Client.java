@@ -102,7 +102,9 @@ public record Client(Role role, int index) {
     public String withStyle() {
         return switch (role) {
             case GROUP ->
-                (this + " (" + groupStyle() + (habit() == Habit.NONE ? "" : ", " + habit()) + ")").toLowerCase(Locale.ROOT).replace('_', ' ');
+                (this + " (" + groupStyle() + (habit() == Habit.NONE ? "" : ", " + habit()) + ")")
+                        .toLowerCase(Locale.ROOT)
+                        .replace('_', ' ');
             case TRANSACTOR, PIPELINE ->
                 this + " (transaction protocol " + (usesFirstTransactionProtocol() ? 1 : 2) + ")";
             default -> toString();

@@ -13,7 +13,6 @@ import static io.twinlog.lab.drill.check.Story.read;
 import static io.twinlog.lab.drill.check.Story.us;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
@@ -22,6 +21,7 @@ import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;

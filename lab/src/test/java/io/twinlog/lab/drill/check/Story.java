@@ -3,7 +3,6 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
@@ -13,6 +12,7 @@ import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
@@ -101,7 +101,8 @@ final class Story implements Recording {
             store(
                     send(OUTPUT, PIPELINE, transaction, 5 + offset, 50),
                     stored(INPUT, offset).id());
-            events.add(new Made(PLAIN, stored(PLAIN, 0).id(), stored(INPUT, offset).id()));
+            events.add(
+                    new Made(PLAIN, stored(PLAIN, 0).id(), stored(INPUT, offset).id()));
             events.add(new Ended(transaction, 1, Outcome.COMMITTED, us(50), us(50), us(51)));
         }
         events.add(new Ended(KEPT, 2, Outcome.COMMITTED, us(20), us(21), us(21)));
