@@ -33,6 +33,8 @@ import picocli.CommandLine.Option;
             DeletedTopicCommands.ListKept.class,
             DeletedTopicCommands.Restore.class,
             DeletedTopicCommands.Accept.class,
+            ReplaceStandbyCommand.class,
+            AcceptRestoreCommand.class,
             LinkCommands.Delete.class,
             LinkCommands.Reopen.class
         })

@@ -25,10 +25,12 @@ final class Components {
 
         // Leases and flips.
         all.add(new io.twinlog.agent.protocol.Protocol(broker));
+        all.add(new io.twinlog.agent.protocol.ClosedCluster(broker));
 
         // Following clients, the fence and producers.
         all.add(new Following(broker));
         all.add(new Fence(broker));
+        all.add(new io.twinlog.agent.fence.LeasePassing(broker));
         all.add(new SequenceGaps(broker));
         all.add(new LateRetries(broker.threads().loop("late-retries")));
         all.add(new Handover(broker));
@@ -48,6 +50,7 @@ final class Components {
 
         // Topic sync, upgrades and status.
         all.add(new io.twinlog.agent.mirror.Renames(broker));
+        all.add(new io.twinlog.agent.permissions.Permissions(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
         all.add(new StatusService(broker));

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import kafka.server.ControllerApis;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartiti
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.metadata.VersionRange;
 import org.apache.kafka.network.Request;
@@ -31,6 +33,13 @@ final class ControllerAdvice {
                 @Advice.Return QuorumController controller,
                 @Advice.FieldValue("leaderImbalanceCheckIntervalNs") OptionalLong balancing) {
             ControllerHooks.built(controller, balancing.isPresent());
+        }
+    }
+
+    static final class Bootstrap {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return(readOnly = false, typing = Assigner.Typing.DYNAMIC) Object result) {
+            result = TwinlogQuorum.withRecords(result, ServingStore.closedFromTheStart(TwinlogQuorum.records(result)));
         }
     }
 
@@ -64,6 +73,15 @@ final class ControllerAdvice {
             if (AgentFeature.needsSnapshot(delta)) {
                 bytes = Math.min(limit, Long.MAX_VALUE / 2);
             }
+        }
+    }
+
+    static final class Operation {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.Argument(0) String name,
+                @Advice.Argument(value = 2, readOnly = false, typing = Assigner.Typing.DYNAMIC) Object operation) {
+            operation = ControllerHooks.reviewed(name, operation);
         }
     }
 

@@ -7,6 +7,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.Serving;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.common.metadata.ProducerIdsRecord;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogPermissions;
 import org.apache.kafka.controller.TwinlogQuorum;
 
 /** Twinlog inside one controller: a store that dials nobody. Only the active controller's operations succeed. */
@@ -21,25 +23,36 @@ final class ControllerNode {
     private final MetadataLog log;
     private final CallServer calls;
     private final TopicGuard guard;
+    private final PermissionGuard permissionGuard;
 
     ControllerNode(QuorumController controller, boolean balancesLeaders) {
         log = new MetadataLog(new TwinlogQuorum(controller));
         calls = new CallServer(controller.clusterId(), new Threads().workers());
-        guard = new TopicGuard(log);
-        LinkStore store = new LinkStore(log);
+        ServingStore serving = new ServingStore(log);
+        LinkStore store = new LinkStore(log, serving);
+        PassedLeases leases = new PassedLeases(log);
+        TwinlogPermissions permissions = new TwinlogPermissions(controller);
+        guard = new TopicGuard(log, leases);
+        permissionGuard = new PermissionGuard(log, permissions, leases, controller.clusterId());
         Epochs epochs = new Epochs(log);
         MirrorTopics topics = new MirrorTopics(log);
         Leaders leaders = new Leaders(log, balancesLeaders);
-        MirrorAccess access = new MirrorAccess(log);
+        MirrorAccess access = new MirrorAccess(log, permissions);
         serve(Store.ReadLinks.class, store::read);
         serve(LeaseCalls.AskSinceGrant.class, store::sinceGrant);
         serve(Store.CommitLink.class, store::commit);
+        serve(Store.DropShadows.class, store::dropShadows);
         serve(Store.ForgetNotes.class, store::forget);
         serve(ClosedListeners.ReopenListeners.class, call -> store.reopenListeners());
+        serve(Serving.OpenCluster.class, call -> serving.open());
+        serve(Serving.AwaitLinks.class, serving::await);
         serve(Store.RaiseEpochs.class, epochs::raise);
         serve(Store.YieldLeaders.class, leaders::move);
         serve(Store.BumpEpochs.class, epochs::bump);
-        serve(ControllerCalls.MirrorAccess.class, access::apply);
+        calls.serve(ControllerCalls.PassLeases.class, Access.NODE, (call, caller) -> leases.pass(call));
+        serveWrite(ControllerCalls.MirrorAccess.class, access::copy);
+        serveWrite(ControllerCalls.MergePermissions.class, access::merge);
+        serveWrite(ControllerCalls.ForgetPermissions.class, access::forget);
         serveWrite(ControllerCalls.MirrorTopics.class, topics::apply);
         serveWrite(ControllerCalls.CreateOwnTopic.class, topics::createOwn);
         serveWrite(ControllerCalls.ElectPreferred.class, leaders::electPreferred);
@@ -55,6 +68,10 @@ final class ControllerNode {
 
     CallServer calls() {
         return calls;
+    }
+
+    PermissionGuard permissionGuard() {
+        return permissionGuard;
     }
 
     TopicGuard guard() {
@@ -78,7 +95,8 @@ final class ControllerNode {
     private Map<String, String> claimProducerIds(String clusterId, Batch batch) {
         TwinlogQuorum quorum = log.quorum();
         AgentFeature.checkEveryNode(quorum.brokers(), quorum.controllers());
-        long next = ProducerIdRanges.nextWhenLinked(clusterId, quorum.nextProducerId());
+        long next = ProducerIdRanges.neverIssued(
+                ProducerIdRanges.nextWhenLinked(clusterId, quorum.nextProducerId()), System.currentTimeMillis());
         // Replaying a record that does not raise the next ID would kill the controller.
         if (next > quorum.nextProducerId()) {
             batch.add(new ProducerIdsRecord().setBrokerId(-1).setBrokerEpoch(-1).setNextProducerId(next));

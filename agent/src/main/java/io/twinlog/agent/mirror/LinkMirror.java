@@ -11,6 +11,7 @@ import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Throttle;
 import io.twinlog.core.report.SyncClock;
@@ -74,6 +75,11 @@ final class LinkMirror {
 
     void stop() {
         stopped = true;
+        Link link = broker.view().link(first.name());
+        if (link != null && link.phase() == Phase.PROMOTING) {
+            // In a switchover, the deletions that were still waiting cross too.
+            copies.values().forEach(copy -> copy.followStart(() -> true));
+        }
         feeds.stop();
         wake();
     }
@@ -131,7 +137,7 @@ final class LinkMirror {
     }
 
     /** Returns whether there was nothing to do. */
-    private boolean tend(Link link) {
+    boolean tend(Link link) {
         long now = System.nanoTime();
         throttle.setLimit(link.spec().throttleBytesPerSecond(), now);
         if (leadersChanged.getAndSet(false)) {

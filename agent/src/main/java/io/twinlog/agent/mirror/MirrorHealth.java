@@ -35,9 +35,7 @@ final class MirrorHealth {
             }
             Copy.Trouble trouble = copy.trouble();
             if (copy.shadow == Shadow.OFFSETS) {
-                Long ageMs = lag.lagMs() != null
-                        ? lag.lagMs()
-                        : mirror.clock().health().successAgeMs();
+                Long ageMs = mirror.clock().health().successAgeMs();
                 report.syncs()
                         .add(new SyncHealth(
                                 SyncHealth.GROUP_OFFSETS, ageMs, trouble == null ? null : trouble.detail()));
@@ -66,6 +64,12 @@ final class MirrorHealth {
                             true,
                             "A failover could not open " + summary(shortened) + ", which is being copied again.",
                             "Wait for it to catch up."));
+        }
+        List<String> held = troubles.get(Copy.Trouble.Kind.RESTORED);
+        if (held != null) {
+            report.problems()
+                    .add(new Problem(
+                            "copies-differ", true, "The standby keeps " + summary(held) + ".", Restores.REMEDY));
         }
         List<String> faults = troubles.get(Copy.Trouble.Kind.FAULT);
         if (faults != null) {

@@ -150,6 +150,18 @@ public final class TwinlogQuorum {
         return records;
     }
 
+    /** Does now what Kafka's periodic task would, for topics that allow unclean elections. For any thread. */
+    public void electUncleanly() {
+        controller
+                .appendWriteEvent(
+                        "electUnclean", OptionalLong.empty(), controller.replicationControl()::maybeElectUncleanLeaders)
+                .thenAccept(more -> {
+                    if (more) {
+                        electUncleanly();
+                    }
+                });
+    }
+
     public boolean isActive(int broker) {
         return controller.clusterControl().isActive(broker);
     }
@@ -165,6 +177,17 @@ public final class TwinlogQuorum {
             throw error.exception();
         }
         return result.records();
+    }
+
+    /** @param result a {@link ControllerResult}, which other packages cannot name */
+    public static List<ApiMessageAndVersion> records(Object result) {
+        return ((ControllerResult<?>) result).records();
+    }
+
+    public static Object withRecords(Object result, List<ApiMessageAndVersion> records) {
+        return ((ControllerResult<?>) result).isAtomic()
+                ? ControllerResult.atomicOf(records, null)
+                : ControllerResult.of(records, null);
     }
 
     public static ControllerRequestContext context() {

@@ -70,7 +70,7 @@ public final class PointFollower {
 
     private final Standby standby;
     private final PointFinder finder;
-    private final AgeGauge gauge;
+    private final PointAge pointAge;
     private final RoundSchedule schedule;
     private final CompletableFuture<Done> firstPoint = new CompletableFuture<>();
     /** Whether the standby was whole before, and rejoins only because the link's topics have changed. */
@@ -94,9 +94,9 @@ public final class PointFollower {
         boolean resume = standby.stored().generation() == generation;
         Link link = standby.link();
         this.widened = resume && link != null && link.state().order() == null;
-        this.gauge = new AgeGauge(standby);
-        this.finder = new PointFinder(standby, gauge);
-        this.schedule = new RoundSchedule(standby, finder, gauge);
+        this.pointAge = new PointAge(standby);
+        this.finder = new PointFinder(standby, pointAge);
+        this.schedule = new RoundSchedule(standby, finder, pointAge);
         this.keeper = new PointKeeper(standby, resume, now, () -> firstPoint.complete(Done.DONE));
         this.refreshedAtNanos = now - REFRESH.toNanos();
         this.sweptAtNanos = now;
@@ -110,7 +110,17 @@ public final class PointFollower {
     public void start() {
         ask();
         finder.run();
-        gauge.run();
+    }
+
+    /** Takes in where a beat found the writer's transaction logs; null if it did not. Without beats, rounds tell the age. */
+    public void measure(long askedAtNanos, PointCalls.@Nullable LogEnds ends) {
+        pointAge.add(askedAtNanos, ends);
+    }
+
+    /** The time before which the stored point keeps every acknowledged commit; null if that is not known. */
+    public @Nullable Long keptUntilNanos() {
+        PointKeeper.Freshness known = freshness();
+        return known == null ? null : known.allNanos();
     }
 
     /** Completes once a point of this generation is stored, and fails if a topic has yet to join it. Topics that
@@ -169,13 +179,13 @@ public final class PointFollower {
     private PointKeeper.@Nullable Freshness freshness() {
         PointKeeper.Freshness ofRounds = keeper.stored();
         if (ofRounds != null) {
-            gauge.note(ofRounds);
+            pointAge.note(ofRounds);
         }
-        return gauge.freshness();
+        return pointAge.freshness();
     }
 
     private @Nullable String error() {
-        return Stream.of(lastError, writerClears ? gauge.lastError() : null, keeper.lastError(), finder.lastError())
+        return Stream.of(lastError, keeper.lastError(), finder.lastError())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);

@@ -86,8 +86,10 @@ class SecurityIT {
             "ContinueAlone",
             "AcceptDeletion",
             "RestoreTopic",
+            "AcceptRestore",
             "PurgeQuarantine",
-            "NoteReplay");
+            "NoteReplay",
+            "NoteReplayRun");
 
     private static Sandbox sandbox;
     private static Security security;
