@@ -13,7 +13,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.server.policy.AlterConfigPolicy;
 import org.apache.kafka.server.policy.CreateTopicPolicy;
 
-/** An operator's policy that allows no topic but Kafka's own, and no change of settings. */
+/** An operator's policy that allows no topic but Kafka's own. */
 public final class RefusingPolicy implements CreateTopicPolicy, AlterConfigPolicy {
     static final String REASON = "ask the platform team";
 
@@ -35,14 +35,18 @@ public final class RefusingPolicy implements CreateTopicPolicy, AlterConfigPolic
 
     @Override
     public void validate(CreateTopicPolicy.RequestMetadata request) {
-        if (!request.topic().matches("__(consumer_offsets|transaction_state)")) {
+        check(request.topic());
+    }
+
+    private static void check(String topic) {
+        if (!topic.matches("__(consumer_offsets|transaction_state)")) {
             throw new PolicyViolationException(REASON);
         }
     }
 
     @Override
     public void validate(AlterConfigPolicy.RequestMetadata request) {
-        throw new PolicyViolationException(REASON);
+        check(request.resource().name());
     }
 
     @Override

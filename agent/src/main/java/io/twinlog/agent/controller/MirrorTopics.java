@@ -1,5 +1,7 @@
 package io.twinlog.agent.controller;
 
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.common.metadata.ConfigRecord;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -82,7 +84,24 @@ final class MirrorTopics {
             records.addAll(
                     quorum.planPartitions(topic.name(), Math.min(topic.partitions(), partitions + MAX_NEW_PARTITIONS)));
         }
-        return records;
+        return records.isEmpty() ? restate(topic) : records;
+    }
+
+    /**
+     * The asker sees other settings than the controller has. A broker that replays a topic's creation and deletion at once,
+     * as at its start, keeps that topic's settings for the next of the same name.
+     */
+    private List<ApiMessageAndVersion> restate(TopicSpec topic) {
+        return LogConfig.configKeys().keySet().stream()
+                .filter(key -> !TopicSettings.isLocal(key))
+                .map(key -> new ApiMessageAndVersion(
+                        new ConfigRecord()
+                                .setResourceType(ConfigResource.Type.TOPIC.id())
+                                .setResourceName(topic.name())
+                                .setName(key)
+                                .setValue(topic.settings().get(key)),
+                        (short) 0))
+                .toList();
     }
 
     private List<ApiMessageAndVersion> create(TopicSpec topic, Uuid id) {

@@ -144,6 +144,10 @@ final class LocalMetadata {
                 .collect(Collectors.toMap(TopicSpec::name, topic -> topic));
     }
 
+    Optional<TopicSpec> describe(String name) {
+        return describe(seen.image(), name);
+    }
+
     private static Optional<TopicSpec> describe(MetadataImage image, String name) {
         return Optional.ofNullable(image.topics().getTopic(name)).map(topic -> describe(image, topic));
     }
