@@ -63,7 +63,7 @@ public final class WitnessClient {
         });
     }
 
-    private static URI callUri(String url) {
+    static URI callUri(String url) {
         if (!url.matches("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(:[0-9]{1,5})?/?")) {
             throw new Refusal("a witness's address has the form https://HOST:PORT");
         }

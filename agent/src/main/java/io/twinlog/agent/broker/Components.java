@@ -51,6 +51,7 @@ final class Components {
         all.add(new io.twinlog.agent.permissions.Permissions(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
+        all.add(new io.twinlog.agent.readiness.OtherDirection(broker));
         all.add(new StatusService(broker));
 
         return all;

@@ -17,11 +17,15 @@ public record Certificates(Path dir, String password) {
 
     /** Makes a key whose certificate names {@code CN=name}. The JDK can sign one only through its tool. */
     public void generate(String name) {
+        generate(name, 365);
+    }
+
+    public void generate(String name, int validDays) {
         Path keytool = Path.of(Installation.java()).resolveSibling("keytool");
         List<String> command = new ArrayList<>(List.of(keytool.toString(), "-genkeypair", "-keyalg", "EC"));
         Launcher.SHORT_LIVED.forEach(option -> command.add("-J" + option));
         command.addAll(List.of("-alias", name, "-dname", "CN=" + name, "-ext", "san=ip:127.0.0.1"));
-        command.addAll(List.of("-validity", "365", "-keystore", keyStore(name).toString()));
+        command.addAll(List.of("-validity", String.valueOf(validDays), "-keystore", keyStore(name).toString()));
         command.addAll(List.of("-storepass:env", "STORE_PASSWORD"));
         Path output = dir.resolve(name + ".log");
         ProcessBuilder tool =

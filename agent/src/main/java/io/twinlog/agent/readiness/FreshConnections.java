@@ -1,0 +1,150 @@
+package io.twinlog.agent.readiness;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.report.Problem;
+import io.twinlog.witness.WitnessProbe;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.DescribeClusterResponse;
+
+/**
+ * Finds what an open connection hides, and what only a flip would need: whether this broker could connect and log in
+ * anew, to the witness and at each address that the other cluster advertises. Its methods block.
+ */
+final class FreshConnections {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final Broker broker;
+    private final Set<Endpoint> failing = ConcurrentHashMap.newKeySet();
+    private int turn;
+
+    /** To any broker: fails unless that one of its cluster answers it. */
+    record GreetBroker(int id) implements Call<ProtocolVersion> {}
+
+    record Outcome(List<Problem> problems, List<Certificate> witness) {}
+
+    FreshConnections(Broker broker) {
+        this.broker = broker;
+        turn = broker.brokerId();
+        broker.calls()
+                .serveAsync(
+                        GreetBroker.class,
+                        Access.NODE,
+                        (call, caller) -> broker.network().call(new Address.Broker(call.id()), new ProtocolVersion.AskVersion(), TIMEOUT));
+    }
+
+    Outcome tryAll(LinkSpec link) {
+        List<Certificate> presented = new ArrayList<>();
+        CompletableFuture<Optional<Problem>> witness = aside(() -> tryWitness(link, presented));
+        List<CompletableFuture<Optional<Problem>>> tries = new ArrayList<>(List.of(witness));
+        due(link).forEach(other -> tries.add(aside(() -> tryBroker(link, other))));
+        return new Outcome(
+                Futures.await(Futures.all(tries)).stream().flatMap(Optional::stream).toList(), presented);
+    }
+
+    private <T> CompletableFuture<T> aside(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, broker.threads().workers());
+    }
+
+    /** The driver tries every address. The others take them in turn, which shows a stale login of their own. */
+    private List<DescribeClusterBroker> due(LinkSpec link) {
+        List<DescribeClusterBroker> all;
+        try {
+            all = List.copyOf(broker.network()
+                    .peer(Address.peer(link))
+                    .withBroker(TIMEOUT, to -> broker.network().peerConnections().with(to, TIMEOUT, connection -> describe(connection, link)))
+                    .brokers());
+        } catch (NoAnswer | Refusal e) {
+            return List.of();
+        }
+        int next = ++turn;
+        return all.stream()
+                .filter(other -> broker.isDriver()
+                        || failing.contains(address(other))
+                        || other.equals(all.get(Math.floorMod(next, all.size()))))
+                .toList();
+    }
+
+    private Optional<Problem> tryBroker(LinkSpec link, DescribeClusterBroker other) {
+        Endpoint address = address(other);
+        Optional<String> failure = hiddenFailure(
+                () -> {
+                    try (KafkaConnection connection = KafkaConnection.open(
+                            address, broker.network().peerConnections().dialer(), TIMEOUT)) {
+                        describe(connection, link);
+                    }
+                },
+                () -> broker.network().await(Address.peer(link), new GreetBroker(other.brokerId()), TIMEOUT));
+        if (failure.isPresent()) {
+            failing.add(address);
+        } else {
+            failing.remove(address);
+        }
+        return failure.map(reason -> new Problem(
+                "cannot-connect",
+                true,
+                "A new connection to the other cluster's broker " + other.brokerId() + " at " + address
+                        + " fails, although that broker is up: " + reason.replaceFirst("\\.$", "") + ".",
+                "Correct its advertised.listeners, the firewall, or the peer.* settings of cluster " + broker.clusterId() + "."));
+    }
+
+    private Optional<Problem> tryWitness(LinkSpec link, List<Certificate> presented) {
+        return hiddenFailure(
+                        () -> presented.addAll(WitnessProbe.call(Agent.settings().witness(), link.witness(), TIMEOUT)),
+                        () -> broker.network().await(new Address.Witness(link.witness()), new ProtocolVersion.AskVersion(), TIMEOUT))
+                .map(reason -> new Problem(
+                        "cannot-connect",
+                        true,
+                        "A new connection to the witness fails, although an open one works: " + reason.replaceFirst("\\.$", "") + ".",
+                        "Renew its certificate, or correct the witness.* settings of cluster " + broker.clusterId() + "."));
+    }
+
+    /** Why a new connection fails both before and after the node is seen to be up. One that is down is reported elsewhere. */
+    private static Optional<String> hiddenFailure(Runnable connect, Runnable confirmUp) {
+        return failureOf(connect).filter(reason -> failureOf(confirmUp).isEmpty()).flatMap(reason -> failureOf(connect));
+    }
+
+    private static Optional<String> failureOf(Runnable attempt) {
+        try {
+            attempt.run();
+            return Optional.empty();
+        } catch (RuntimeException e) {
+            return Optional.of(Futures.message(e));
+        }
+    }
+
+    private static DescribeClusterResponseData describe(KafkaConnection connection, LinkSpec link) {
+        var request = new DescribeClusterRequest(new DescribeClusterRequestData(), (short) 1);
+        DescribeClusterResponseData cluster = ((DescribeClusterResponse) connection.exchange(request, TIMEOUT)).data();
+        if (!cluster.clusterId().equals(link.peerClusterId())) {
+            throw new NoAnswer("cluster " + cluster.clusterId() + " answers there");
+        }
+        return cluster;
+    }
+
+    private static Endpoint address(DescribeClusterBroker other) {
+        return new Endpoint(other.host(), other.port());
+    }
+}
