@@ -5,6 +5,8 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.links.Side.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.SettingsFile;
 import io.twinlog.core.readiness.SettingRule;
@@ -38,7 +40,6 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.server.config.AbstractKafkaConfig;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,15 +142,18 @@ class ReadinessIT {
 
     @Test
     @Order(5)
-    void everyTighterLimitAndOtherLogins() throws IOException {
+    void everyTighterLimitAndOtherLogins() throws Exception {
         Map<String, String> tighter = new TreeMap<>();
-        AbstractKafkaConfig.CONFIG_DEF.configKeys().forEach((name, key) -> {
-            SettingRule rule = SettingRule.of(name).orElse(SettingRule.EQUAL);
-            if (key.defaultValue instanceof Number limit && !name.contains("oauth") && !name.contains("assignment")) {
-                tighter.put(name, String.valueOf(limit.longValue() + (rule == SettingRule.AT_MOST ? 1 : -1)));
+        try (Admin west = root(WEST)) {
+            ConfigResource broker = new ConfigResource(ConfigResource.Type.BROKER, String.valueOf(standby.id()));
+            for (ConfigEntry entry : west.describeConfigs(List.of(broker)).all().get().get(broker).entries()) {
+                SettingRule rule = SettingRule.of(entry.name()).orElse(SettingRule.EQUAL);
+                int step = rule == SettingRule.AT_MOST ? 1 : rule == SettingRule.AT_LEAST ? -1 : 0;
+                if (step != 0 && !entry.name().contains("oauth")) {
+                    tighter.put(entry.name(), String.valueOf(Long.parseLong(entry.value()) + step));
+                }
             }
-        });
-        tighter.keySet().removeIf(name -> SettingRule.of(name).isEmpty());
+        }
         List<String> limits = List.copyOf(tighter.keySet());
         // Kafka wants each default to lie within its limits.
         for (String kind : List.of("consumer", "streams")) {
