@@ -88,39 +88,63 @@ class LeaselessIT {
     @Test
     @Order(1)
     void eachOfKafkasRequestsIsFencedOrKnownToNeedNoLease() throws Exception {
-        east.admin.createTopics(List.of(new NewTopic(RequestTypes.TOPIC, 1, (short) 2))).all().get();
-        InitProducerIdResponseData producer = await().atMost(TIMEOUT).until(LeaselessIT::initProducer, answer -> answer != null);
+        east.admin
+                .createTopics(List.of(new NewTopic(RequestTypes.TOPIC, 1, (short) 2)))
+                .all()
+                .get();
+        InitProducerIdResponseData producer =
+                await().atMost(TIMEOUT).until(LeaselessIT::initProducer, answer -> answer != null);
         List<ApiKeys> known = new ArrayList<>(RequestTypes.needingNoLease());
         known.addAll(RequestTypes.changes(0, producer).keySet());
         assertThat(known).containsExactlyInAnyOrderElementsOf(ApiKeys.brokerApis());
         provideWhatIsDeleted();
-        RequestTypes.changes(0, producer).forEach((api, request) -> eventually(() -> assertThat(getsThrough(request)).as(api.name).isTrue()));
+        RequestTypes.changes(0, producer)
+                .forEach((api, request) -> eventually(
+                        () -> assertThat(getsThrough(request)).as(api.name).isTrue()));
         provideWhatIsDeleted();
 
         sandbox.isolate(EAST);
         eventually(() -> assertThat(east.problems()).contains("no-lease"));
 
-        assertThat(RequestTypes.changes(1, producer).values().stream().filter(LeaselessIT::getsThrough).map(AbstractRequest::apiKey))
+        assertThat(RequestTypes.changes(1, producer).values().stream()
+                        .filter(LeaselessIT::getsThrough)
+                        .map(AbstractRequest::apiKey))
                 .isEmpty();
     }
 
     @Test
     @Order(2)
     void itStillRevokesAndRepairsTheLinksOwnLogin() throws Exception {
-        east.admin.alterUserScramCredentials(List.of(new UserScramCredentialDeletion("alice", ScramMechanism.SCRAM_SHA_256))).all().get();
+        east.admin
+                .alterUserScramCredentials(
+                        List.of(new UserScramCredentialDeletion("alice", ScramMechanism.SCRAM_SHA_256)))
+                .all()
+                .get();
         east.admin
                 .createAcls(List.of(
                         acl("User:link", AclPermissionType.ALLOW, AclOperation.READ, ResourceType.TOPIC, "*"),
-                        acl("User:link", AclPermissionType.ALLOW, AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER, "kafka-cluster")))
+                        acl(
+                                "User:link",
+                                AclPermissionType.ALLOW,
+                                AclOperation.CLUSTER_ACTION,
+                                ResourceType.CLUSTER,
+                                "kafka-cluster")))
                 .all()
                 .get();
-        east.admin.alterUserScramCredentials(List.of(Security.credential("link", "repaired"))).all().get();
-        eventually(() -> assertThat(east.admin.describeUserScramCredentials().users().get()).containsExactly("link"));
+        east.admin
+                .alterUserScramCredentials(List.of(Security.credential("link", "repaired")))
+                .all()
+                .get();
+        eventually(() -> assertThat(
+                        east.admin.describeUserScramCredentials().users().get())
+                .containsExactly("link"));
 
         sandbox.heal(EAST);
         try (Side west = new Side(sandbox, WEST)) {
             eventually(() -> assertThat(east.problems()).doesNotContain("no-lease", "revocation-pending"));
-            eventually(() -> assertThat(west.admin.describeUserScramCredentials().users().get()).isEmpty());
+            eventually(() -> assertThat(
+                            west.admin.describeUserScramCredentials().users().get())
+                    .isEmpty());
         }
     }
 
@@ -135,7 +159,9 @@ class LeaselessIT {
 
         sandbox.heal(EAST);
 
-        eventually(() -> assertThat(east.describe("waits").partitions().get(0).leader().id()).isEqualTo(101));
+        eventually(() -> assertThat(
+                        east.describe("waits").partitions().get(0).leader().id())
+                .isEqualTo(101));
         sandbox.start(EAST);
         sandbox.awaitPromotable(WEST);
     }
@@ -153,13 +179,17 @@ class LeaselessIT {
         sandbox.start(EAST);
         sandbox.twinlog(EAST, "rejoin");
 
-        assertThat(sandbox.run(EAST, "quarantine", "export", "--topic=deposed").orThrow().stdout().split("\"offset\"", -1))
+        assertThat(sandbox.run(EAST, "quarantine", "export", "--topic=deposed")
+                        .orThrow()
+                        .stdout()
+                        .split("\"offset\"", -1))
                 .hasSize(1 + 5);
     }
 
     /** Five records are only on broker 102, and the writer's region is dead. */
     private static void leaveOnlyAStaleReplica(String topic) throws Exception {
-        NewTopic torn = new NewTopic(topic, Map.of(0, List.of(102, 101))).configs(Map.of("unclean.leader.election.enable", "true"));
+        NewTopic torn = new NewTopic(topic, Map.of(0, List.of(102, 101)))
+                .configs(Map.of("unclean.leader.election.enable", "true"));
         east.admin.createTopics(List.of(torn)).all().get();
         east.write(topic, 0, 2);
         try (Side west = new Side(sandbox, WEST)) {
@@ -178,21 +208,36 @@ class LeaselessIT {
     }
 
     private static void assertStaysLeaderless(String topic) {
-        eventually(() -> assertThat(east.describe(topic).partitions().get(0).leader()).isNull());
-        await().during(Duration.ofSeconds(3)).atMost(TIMEOUT).until(() -> east.describe(topic).partitions().get(0).leader() == null);
+        eventually(() ->
+                assertThat(east.describe(topic).partitions().get(0).leader()).isNull());
+        await().during(Duration.ofSeconds(3))
+                .atMost(TIMEOUT)
+                .until(() -> east.describe(topic).partitions().get(0).leader() == null);
     }
 
     private static void provideWhatIsDeleted() throws Exception {
-        east.admin.createTopics(List.of(new NewTopic(RequestTypes.DOOMED, 1, (short) 1))).all().get();
-        east.admin.createAcls(List.of(acl(RequestTypes.DENIED, AclPermissionType.DENY, AclOperation.READ, ResourceType.TOPIC, "*"))).all().get();
+        east.admin
+                .createTopics(List.of(new NewTopic(RequestTypes.DOOMED, 1, (short) 1)))
+                .all()
+                .get();
+        east.admin
+                .createAcls(List.of(
+                        acl(RequestTypes.DENIED, AclPermissionType.DENY, AclOperation.READ, ResourceType.TOPIC, "*")))
+                .all()
+                .get();
     }
 
-    private static AclBinding acl(String principal, AclPermissionType permission, AclOperation operation, ResourceType type, String name) {
-        return new AclBinding(new ResourcePattern(type, name, PatternType.LITERAL), new AccessControlEntry(principal, "*", operation, permission));
+    private static AclBinding acl(
+            String principal, AclPermissionType permission, AclOperation operation, ResourceType type, String name) {
+        return new AclBinding(
+                new ResourcePattern(type, name, PatternType.LITERAL),
+                new AccessControlEntry(principal, "*", operation, permission));
     }
 
     private static InitProducerIdResponseData initProducer() {
-        var request = new InitProducerIdRequestData().setTransactionalId(RequestTypes.TRANSACTION).setTransactionTimeoutMs(600_000);
+        var request = new InitProducerIdRequestData()
+                .setTransactionalId(RequestTypes.TRANSACTION)
+                .setTransactionTimeoutMs(600_000);
         return answers(RequestTypes.request(5, request)).stream()
                 .map(answer -> (InitProducerIdResponseData) answer.data())
                 .filter(answer -> answer.errorCode() == Errors.NONE.code())
@@ -202,12 +247,16 @@ class LeaselessIT {
 
     /** Whether a broker lets Kafka judge it, which may then find fault with the sample. */
     private static boolean getsThrough(AbstractRequest request) {
-        return answers(request).stream().anyMatch(answer -> Collections.disjoint(answer.errorCounts().keySet(), REFUSALS));
+        return answers(request).stream()
+                .anyMatch(answer -> Collections.disjoint(answer.errorCounts().keySet(), REFUSALS));
     }
 
     private static List<AbstractResponse> answers(AbstractRequest request) {
         return sandbox.east().brokers().stream()
-                .map(broker -> connections.with(Endpoint.parse(broker.address(Node.DIRECT)), TIMEOUT, connection -> connection.exchange(request, TIMEOUT)))
+                .map(broker -> connections.with(
+                        Endpoint.parse(broker.address(Node.DIRECT)),
+                        TIMEOUT,
+                        connection -> connection.exchange(request, TIMEOUT)))
                 .toList();
     }
 }

@@ -5,8 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.links.Side.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.SettingsFile;
 import io.twinlog.core.readiness.SettingRule;
@@ -29,6 +27,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
@@ -37,6 +36,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -73,11 +73,15 @@ class ReadinessIT {
                         .secured()
                         .setting("delegation.token.secret.key", "the-same-on-both")
                         .setting("listener.name.clients.sasl.enabled.mechanisms", "SCRAM-SHA-512,PLAIN")
-                        .setting("listener.name.clients.plain.sasl.jaas.config", PLAIN + " user_ann=\"a\" user_ben=\"b\";"));
+                        .setting(
+                                "listener.name.clients.plain.sasl.jaas.config",
+                                PLAIN + " user_ann=\"a\" user_ben=\"b\";"));
         standby = sandbox.west().brokers().get(0);
         alike = SettingsFile.read(Path.of(standby.dir(), "server.properties"));
         try (Admin east = root(EAST)) {
-            east.createTopics(List.of(new NewTopic("orders", 1, (short) 1))).all().get();
+            east.createTopics(List.of(new NewTopic("orders", 1, (short) 1)))
+                    .all()
+                    .get();
         }
     }
 
@@ -88,7 +92,8 @@ class ReadinessIT {
 
     @BeforeEach
     void awaitReady() {
-        eventually(() -> assertThat(sandbox.twinlog(WEST, "check").path("problems")).isEmpty());
+        eventually(() ->
+                assertThat(sandbox.twinlog(WEST, "check").path("problems")).isEmpty());
     }
 
     @Test
@@ -104,8 +109,10 @@ class ReadinessIT {
     @Test
     @Order(2)
     void aDelegationToken() throws Exception {
-        try (Admin application = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
-            byte[] token = application.createDelegationToken().delegationToken().get().hmac();
+        try (Admin application =
+                Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            byte[] token =
+                    application.createDelegationToken().delegationToken().get().hmac();
             awaitFailure("delegation-tokens", "application");
             application.expireDelegationToken(token).expiryTimestamp().get();
         }
@@ -136,7 +143,8 @@ class ReadinessIT {
         certificates.trust(Sandbox.WITNESS, Sandbox.WITNESS, "brief");
         write(witness, before, certificates.presenting("", "brief"));
 
-        eventually(() -> assertThat(texts(sandbox.twinlog(WEST, "check"), "certificate-expires")).contains("CN=brief"));
+        eventually(() -> assertThat(texts(sandbox.twinlog(WEST, "check"), "certificate-expires"))
+                .contains("CN=brief"));
         write(witness, before, Map.of());
     }
 
@@ -146,7 +154,11 @@ class ReadinessIT {
         Map<String, String> tighter = new TreeMap<>();
         try (Admin west = root(WEST)) {
             ConfigResource broker = new ConfigResource(ConfigResource.Type.BROKER, String.valueOf(standby.id()));
-            for (ConfigEntry entry : west.describeConfigs(List.of(broker)).all().get().get(broker).entries()) {
+            for (ConfigEntry entry : west.describeConfigs(List.of(broker))
+                    .all()
+                    .get()
+                    .get(broker)
+                    .entries()) {
                 SettingRule rule = SettingRule.of(entry.name()).orElse(SettingRule.EQUAL);
                 int step = rule == SettingRule.AT_MOST ? 1 : rule == SettingRule.AT_LEAST ? -1 : 0;
                 if (step != 0 && !entry.name().contains("oauth")) {
@@ -185,14 +197,16 @@ class ReadinessIT {
     @Order(6)
     void anAdvertisedAddressThatTheWriterCannotUse() throws IOException {
         String wrong = sandbox.east().brokers().get(0).address(Node.PEER);
-        restartStandby(Map.of("advertised.listeners", alike.get("advertised.listeners").replace(standby.address(Node.RELAY), wrong)));
+        restartStandby(Map.of(
+                "advertised.listeners", alike.get("advertised.listeners").replace(standby.address(Node.RELAY), wrong)));
 
         awaitFailure("cannot-connect", wrong);
         restartStandby(Map.of(
                 "transaction.max.timeout.ms", "1800000",
                 "group.min.session.timeout.ms", "1000",
                 "num.partitions", "3",
-                "listener.name.clients.plain.sasl.jaas.config", PLAIN + " user_ann=\"a\" user_ben=\"b\" user_cy=\"c\";"));
+                "listener.name.clients.plain.sasl.jaas.config",
+                        PLAIN + " user_ann=\"a\" user_ben=\"b\" user_cy=\"c\";"));
     }
 
     @Test
@@ -244,11 +258,16 @@ class ReadinessIT {
     }
 
     private static void setLevel(Admin admin, int level, FeatureUpdate.UpgradeType type) throws Exception {
-        admin.updateFeatures(Map.of("group.version", new FeatureUpdate((short) level, type)), new UpdateFeaturesOptions()).all().get();
+        admin.updateFeatures(
+                        Map.of("group.version", new FeatureUpdate((short) level, type)), new UpdateFeaturesOptions())
+                .all()
+                .get();
     }
 
     private static void setPeerPassword(Admin admin, String password) throws Exception {
-        admin.alterUserScramCredentials(List.of(Security.credential("twinlog", password))).all().get();
+        admin.alterUserScramCredentials(List.of(Security.credential("twinlog", password)))
+                .all()
+                .get();
     }
 
     private static void restartStandby(Map<String, String> differences) throws IOException {

@@ -72,14 +72,17 @@ final class RequestTypes {
             "JOIN_GROUP SYNC_GROUP HEARTBEAT LEAVE_GROUP CONSUMER_GROUP_HEARTBEAT STREAMS_GROUP_HEARTBEAT";
 
     /** Brokers send these on behalf of a share group's request, which is fenced. */
-    private static final String BETWEEN_BROKERS = "INITIALIZE_SHARE_GROUP_STATE WRITE_SHARE_GROUP_STATE DELETE_SHARE_GROUP_STATE";
+    private static final String BETWEEN_BROKERS =
+            "INITIALIZE_SHARE_GROUP_STATE WRITE_SHARE_GROUP_STATE DELETE_SHARE_GROUP_STATE";
 
     private final Map<ApiKeys, AbstractRequest> samples = new LinkedHashMap<>();
 
     private RequestTypes() {}
 
     static List<ApiKeys> needingNoLease() {
-        return Arrays.stream(String.join(" ", READS, CLUSTERS_OWN, MEMBERSHIP, BETWEEN_BROKERS).trim().split("\\s+"))
+        return Arrays.stream(String.join(" ", READS, CLUSTERS_OWN, MEMBERSHIP, BETWEEN_BROKERS)
+                        .trim()
+                        .split("\\s+"))
                 .map(ApiKeys::valueOf)
                 .toList();
     }
@@ -96,7 +99,10 @@ final class RequestTypes {
     }
 
     static AbstractRequest request(int version, ApiMessage data) {
-        return AbstractRequest.parseRequest(ApiKeys.forId(data.apiKey()), (short) version, MessageUtil.toByteBufferAccessor(data, (short) version)).request;
+        return AbstractRequest.parseRequest(
+                        ApiKeys.forId(data.apiKey()), (short) version, MessageUtil.toByteBufferAccessor(data, (short)
+                                version))
+                .request;
     }
 
     private void add(int version, ApiMessage data) {
@@ -105,71 +111,178 @@ final class RequestTypes {
 
     private void ofRecords() {
         var produce = new ProduceRequestData().setAcks((short) 1).setTimeoutMs(5_000);
-        produce.topicData().add(new ProduceRequestData.TopicProduceData().setName(TOPIC).setPartitionData(List.of(
-                new ProduceRequestData.PartitionProduceData().setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(System.currentTimeMillis(), new byte[1]))))));
+        produce.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(TOPIC)
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setRecords(MemoryRecords.withRecords(
+                                        Compression.NONE,
+                                        new SimpleRecord(System.currentTimeMillis(), new byte[1]))))));
         add(11, produce);
-        add(2, new DeleteRecordsRequestData().setTimeoutMs(5_000).setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic().setName(TOPIC).setPartitions(List.of(new DeleteRecordsRequestData.DeleteRecordsPartition())))));
+        add(
+                2,
+                new DeleteRecordsRequestData()
+                        .setTimeoutMs(5_000)
+                        .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
+                                .setName(TOPIC)
+                                .setPartitions(List.of(new DeleteRecordsRequestData.DeleteRecordsPartition())))));
     }
 
     private void ofTopics(int round) {
         var create = new CreateTopicsRequestData();
-        create.topics().add(new CreateTopicsRequestData.CreatableTopic().setName("new-" + round).setNumPartitions(1).setReplicationFactor((short) 1));
+        create.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName("new-" + round)
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) 1));
         add(7, create);
         var grow = new CreatePartitionsRequestData().setTimeoutMs(30_000);
-        grow.topics().add(new CreatePartitionsRequestData.CreatePartitionsTopic().setName(TOPIC).setCount(2 + round).setAssignments(null));
+        grow.topics()
+                .add(new CreatePartitionsRequestData.CreatePartitionsTopic()
+                        .setName(TOPIC)
+                        .setCount(2 + round)
+                        .setAssignments(null));
         add(3, grow);
         add(5, new DeleteTopicsRequestData().setTimeoutMs(30_000).setTopicNames(List.of(DOOMED)));
-        var replace = new AlterConfigsRequestData.AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id()).setResourceName(TOPIC);
-        replace.configs().add(new AlterConfigsRequestData.AlterableConfig().setName("retention.ms").setValue("9999999" + round));
+        var replace = new AlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName(TOPIC);
+        replace.configs()
+                .add(new AlterConfigsRequestData.AlterableConfig()
+                        .setName("retention.ms")
+                        .setValue("9999999" + round));
         var legacy = new AlterConfigsRequestData();
         legacy.resources().add(replace);
         add(2, legacy);
-        var set = new IncrementalAlterConfigsRequestData.AlterConfigsResource().setResourceType(ConfigResource.Type.GROUP.id()).setResourceName("billing");
-        set.configs().add(new IncrementalAlterConfigsRequestData.AlterableConfig().setName("consumer.session.timeout.ms").setValue("5000" + round));
+        var set = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.GROUP.id())
+                .setResourceName("billing");
+        set.configs()
+                .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
+                        .setName("consumer.session.timeout.ms")
+                        .setValue("5000" + round));
         var incremental = new IncrementalAlterConfigsRequestData();
         incremental.resources().add(set);
         add(1, incremental);
         var elect = new ElectLeadersRequestData().setElectionType((byte) 1);
-        elect.topicPartitions().add(new ElectLeadersRequestData.TopicPartitions().setTopic(TOPIC).setPartitions(List.of(0)));
+        elect.topicPartitions()
+                .add(new ElectLeadersRequestData.TopicPartitions()
+                        .setTopic(TOPIC)
+                        .setPartitions(List.of(0)));
         add(2, elect);
     }
 
     private void ofTransactions(InitProducerIdResponseData producer) {
         add(4, new InitProducerIdRequestData().setTransactionalId("other").setTransactionTimeoutMs(60_000));
         var partitions = new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId("other");
-        partitions.v3AndBelowTopics().add(new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic().setName(TOPIC).setPartitions(List.of(0)));
+        partitions
+                .v3AndBelowTopics()
+                .add(new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(0)));
         add(3, partitions);
         add(3, new AddOffsetsToTxnRequestData().setTransactionalId("other").setGroupId("billing"));
         add(3, new EndTxnRequestData().setTransactionalId("other").setCommitted(true));
-        add(5, new TxnOffsetCommitRequestData().setTransactionalId(TRANSACTION).setGroupId("pipeline").setProducerId(producer.producerId()).setProducerEpoch(producer.producerEpoch())
-                .setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition())))));
-        add(1, new WriteTxnMarkersRequestData().setMarkers(List.of(new WriteTxnMarkersRequestData.WritableTxnMarker().setProducerId(7)
-                .setTopics(List.of(new WriteTxnMarkersRequestData.WritableTxnMarkerTopic().setName(TOPIC).setPartitionIndexes(List.of(0)))))));
+        add(
+                5,
+                new TxnOffsetCommitRequestData()
+                        .setTransactionalId(TRANSACTION)
+                        .setGroupId("pipeline")
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                                .setName(TOPIC)
+                                .setPartitions(
+                                        List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition())))));
+        add(
+                1,
+                new WriteTxnMarkersRequestData()
+                        .setMarkers(List.of(new WriteTxnMarkersRequestData.WritableTxnMarker()
+                                .setProducerId(7)
+                                .setTopics(List.of(new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+                                        .setName(TOPIC)
+                                        .setPartitionIndexes(List.of(0)))))));
     }
 
     private void ofGroups() {
-        add(8, new OffsetCommitRequestData().setGroupId("billing").setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition())))));
+        add(
+                8,
+                new OffsetCommitRequestData()
+                        .setGroupId("billing")
+                        .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                .setName(TOPIC)
+                                .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition())))));
         var forget = new OffsetDeleteRequestData().setGroupId("billing");
-        forget.topics().add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic().setName(TOPIC).setPartitions(List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
+        forget.topics()
+                .add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
         add(0, forget);
         add(2, new DeleteGroupsRequestData().setGroupsNames(List.of("former")));
         String member = "AAAAAAAAAAAAAAAAAAAAAg";
-        add(1, new ShareGroupHeartbeatRequestData().setGroupId("queue").setMemberId(member).setSubscribedTopicNames(List.of("absent")));
+        add(
+                1,
+                new ShareGroupHeartbeatRequestData()
+                        .setGroupId("queue")
+                        .setMemberId(member)
+                        .setSubscribedTopicNames(List.of("absent")));
         add(1, new ShareFetchRequestData().setGroupId("queue").setMemberId(member));
-        add(1, new ShareAcknowledgeRequestData().setGroupId("queue").setMemberId(member).setShareSessionEpoch(1));
+        add(
+                1,
+                new ShareAcknowledgeRequestData()
+                        .setGroupId("queue")
+                        .setMemberId(member)
+                        .setShareSessionEpoch(1));
         add(0, new AlterShareGroupOffsetsRequestData().setGroupId("queue"));
-        add(0, new DeleteShareGroupOffsetsRequestData().setGroupId("queue").setTopics(List.of(new DeleteShareGroupOffsetsRequestData.DeleteShareGroupOffsetsRequestTopic().setTopicName(TOPIC))));
+        add(
+                0,
+                new DeleteShareGroupOffsetsRequestData()
+                        .setGroupId("queue")
+                        .setTopics(List.of(new DeleteShareGroupOffsetsRequestData.DeleteShareGroupOffsetsRequestTopic()
+                                .setTopicName(TOPIC))));
     }
 
     private void ofPermissions(int round) {
-        add(3, new CreateAclsRequestData().setCreations(List.of(new CreateAclsRequestData.AclCreation().setPrincipal("User:granted" + round).setHost("*")
-                .setPermissionType(AclPermissionType.ALLOW.code()).setOperation(AclOperation.READ.code()).setResourceType(ResourceType.TOPIC.code()).setResourcePatternType(PatternType.LITERAL.code()).setResourceName(TOPIC))));
-        add(3, new DeleteAclsRequestData().setFilters(List.of(new DeleteAclsRequestData.DeleteAclsFilter().setPrincipalFilter(DENIED).setHostFilter(null).setResourceNameFilter(null)
-                .setPermissionType(AclPermissionType.ANY.code()).setOperation(AclOperation.ANY.code()).setResourceTypeFilter(ResourceType.ANY.code()).setPatternTypeFilter(PatternType.ANY.code()))));
-        add(1, new AlterClientQuotasRequestData().setEntries(List.of(new AlterClientQuotasRequestData.EntryData()
-                .setEntity(List.of(new AlterClientQuotasRequestData.EntityData().setEntityType("user").setEntityName("alice")))
-                .setOps(List.of(new AlterClientQuotasRequestData.OpData().setKey("producer_byte_rate").setValue(1e6 + round))))));
-        add(0, new AlterUserScramCredentialsRequestData().setUpsertions(List.of(new AlterUserScramCredentialsRequestData.ScramCredentialUpsertion()
-                .setName("alice").setMechanism((byte) 1).setIterations(4096).setSalt(new byte[16]).setSaltedPassword(new byte[32]))));
+        add(
+                3,
+                new CreateAclsRequestData()
+                        .setCreations(List.of(new CreateAclsRequestData.AclCreation()
+                                .setPrincipal("User:granted" + round)
+                                .setHost("*")
+                                .setPermissionType(AclPermissionType.ALLOW.code())
+                                .setOperation(AclOperation.READ.code())
+                                .setResourceType(ResourceType.TOPIC.code())
+                                .setResourcePatternType(PatternType.LITERAL.code())
+                                .setResourceName(TOPIC))));
+        add(
+                3,
+                new DeleteAclsRequestData()
+                        .setFilters(List.of(new DeleteAclsRequestData.DeleteAclsFilter()
+                                .setPrincipalFilter(DENIED)
+                                .setHostFilter(null)
+                                .setResourceNameFilter(null)
+                                .setPermissionType(AclPermissionType.ANY.code())
+                                .setOperation(AclOperation.ANY.code())
+                                .setResourceTypeFilter(ResourceType.ANY.code())
+                                .setPatternTypeFilter(PatternType.ANY.code()))));
+        add(
+                1,
+                new AlterClientQuotasRequestData()
+                        .setEntries(List.of(new AlterClientQuotasRequestData.EntryData()
+                                .setEntity(List.of(new AlterClientQuotasRequestData.EntityData()
+                                        .setEntityType("user")
+                                        .setEntityName("alice")))
+                                .setOps(List.of(new AlterClientQuotasRequestData.OpData()
+                                        .setKey("producer_byte_rate")
+                                        .setValue(1e6 + round))))));
+        add(
+                0,
+                new AlterUserScramCredentialsRequestData()
+                        .setUpsertions(List.of(new AlterUserScramCredentialsRequestData.ScramCredentialUpsertion()
+                                .setName("alice")
+                                .setMechanism((byte) 1)
+                                .setIterations(4096)
+                                .setSalt(new byte[16])
+                                .setSaltedPassword(new byte[32]))));
     }
 }

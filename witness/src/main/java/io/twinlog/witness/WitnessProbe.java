@@ -49,7 +49,8 @@ public final class WitnessProbe {
         http.getOutputStream().write(Packet.write(Envelope.of(call, timeout, null)));
         List<Certificate> presented =
                 http instanceof HttpsURLConnection https ? List.of(https.getServerCertificates()) : List.of();
-        Packet.read(http.getInputStream().readNBytes(MAX_ANSWER_BYTES), Reply.class).open(call);
+        Packet.read(http.getInputStream().readNBytes(MAX_ANSWER_BYTES), Reply.class)
+                .open(call);
         return presented;
     }
 }

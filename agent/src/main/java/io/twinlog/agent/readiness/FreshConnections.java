@@ -52,7 +52,8 @@ final class FreshConnections {
                 .serveAsync(
                         GreetBroker.class,
                         Access.NODE,
-                        (call, caller) -> broker.network().call(new Address.Broker(call.id()), new ProtocolVersion.AskVersion(), TIMEOUT));
+                        (call, caller) -> broker.network()
+                                .call(new Address.Broker(call.id()), new ProtocolVersion.AskVersion(), TIMEOUT));
     }
 
     Outcome tryAll(LinkSpec link) {
@@ -61,7 +62,10 @@ final class FreshConnections {
         List<CompletableFuture<Optional<Problem>>> tries = new ArrayList<>(List.of(witness));
         due(link).forEach(other -> tries.add(aside(() -> tryBroker(link, other))));
         return new Outcome(
-                Futures.await(Futures.all(tries)).stream().flatMap(Optional::stream).toList(), presented);
+                Futures.await(Futures.all(tries)).stream()
+                        .flatMap(Optional::stream)
+                        .toList(),
+                presented);
     }
 
     private <T> CompletableFuture<T> aside(Supplier<T> work) {
@@ -74,7 +78,11 @@ final class FreshConnections {
         try {
             all = List.copyOf(broker.network()
                     .peer(Address.peer(link))
-                    .withBroker(TIMEOUT, to -> broker.network().peerConnections().with(to, TIMEOUT, connection -> describe(connection, link)))
+                    .withBroker(
+                            TIMEOUT,
+                            to -> broker.network()
+                                    .peerConnections()
+                                    .with(to, TIMEOUT, connection -> describe(connection, link)))
                     .brokers());
         } catch (NoAnswer | Refusal e) {
             return List.of();
@@ -107,23 +115,30 @@ final class FreshConnections {
                 true,
                 "A new connection to the other cluster's broker " + other.brokerId() + " at " + address
                         + " fails, although that broker is up: " + reason.replaceFirst("\\.$", "") + ".",
-                "Correct its advertised.listeners, the firewall, or the peer.* settings of cluster " + broker.clusterId() + "."));
+                "Correct its advertised.listeners, the firewall, or the peer.* settings of cluster "
+                        + broker.clusterId() + "."));
     }
 
     private Optional<Problem> tryWitness(LinkSpec link, List<Certificate> presented) {
         return hiddenFailure(
-                        () -> presented.addAll(WitnessProbe.call(Agent.settings().witness(), link.witness(), TIMEOUT)),
-                        () -> broker.network().await(new Address.Witness(link.witness()), new ProtocolVersion.AskVersion(), TIMEOUT))
+                        () -> presented.addAll(
+                                WitnessProbe.call(Agent.settings().witness(), link.witness(), TIMEOUT)),
+                        () -> broker.network()
+                                .await(new Address.Witness(link.witness()), new ProtocolVersion.AskVersion(), TIMEOUT))
                 .map(reason -> new Problem(
                         "cannot-connect",
                         true,
-                        "A new connection to the witness fails, although an open one works: " + reason.replaceFirst("\\.$", "") + ".",
-                        "Renew its certificate, or correct the witness.* settings of cluster " + broker.clusterId() + "."));
+                        "A new connection to the witness fails, although an open one works: "
+                                + reason.replaceFirst("\\.$", "") + ".",
+                        "Renew its certificate, or correct the witness.* settings of cluster " + broker.clusterId()
+                                + "."));
     }
 
     /** Why a new connection fails both before and after the node is seen to be up. One that is down is reported elsewhere. */
     private static Optional<String> hiddenFailure(Runnable connect, Runnable confirmUp) {
-        return failureOf(connect).filter(reason -> failureOf(confirmUp).isEmpty()).flatMap(reason -> failureOf(connect));
+        return failureOf(connect)
+                .filter(reason -> failureOf(confirmUp).isEmpty())
+                .flatMap(reason -> failureOf(connect));
     }
 
     private static Optional<String> failureOf(Runnable attempt) {

@@ -47,8 +47,10 @@ final class Likeness {
     }
 
     void refresh(List<Link> links) {
-        List<Link> mirrored = links.stream().filter(link -> link.phase().mirrors()).toList();
-        writers.keySet().retainAll(mirrored.stream().map(link -> link.spec().id()).toList());
+        List<Link> mirrored =
+                links.stream().filter(link -> link.phase().mirrors()).toList();
+        writers.keySet()
+                .retainAll(mirrored.stream().map(link -> link.spec().id()).toList());
         for (Link link : mirrored) {
             broker.network()
                     .call(Address.peer(link.spec()), new ReadTerms(link.name()), TIMEOUT)
@@ -78,12 +80,13 @@ final class Likeness {
                 .toList();
         if (!owners.isEmpty()) {
             report.problems()
-                    .add(new Problem(
-                            "delegation-tokens",
-                            true,
-                            "The delegation tokens of " + Names.some(owners)
-                                    + " do not cross over, so the standby refuses their logins.",
-                            "Give those applications SCRAM users and expire the tokens, or exclude their owners from the link."));
+                    .add(
+                            new Problem(
+                                    "delegation-tokens",
+                                    true,
+                                    "The delegation tokens of " + Names.some(owners)
+                                            + " do not cross over, so the standby refuses their logins.",
+                                    "Give those applications SCRAM users and expire the tokens, or exclude their owners from the link."));
         }
     }
 }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads this broker's {@link Terms} from its present settings. */
 final class LocalTerms {
-    private static final Pattern OF_LISTENER = Pattern.compile("(ssl|sasl|principal)\\..*|max\\.connections|max\\.connection\\.creation\\.rate");
+    private static final Pattern OF_LISTENER =
+            Pattern.compile("(ssl|sasl|principal)\\..*|max\\.connections|max\\.connection\\.creation\\.rate");
     private static final Pattern PLAIN_USER = Pattern.compile("\\suser_([^\\s=\"]+)\\s*=");
     private static final String CLIENT_AUTH = "ssl.client.auth";
     private static final String MECHANISMS = "sasl.enabled.mechanisms";
@@ -91,7 +92,9 @@ final class LocalTerms {
         if (!terms.getOrDefault(CLIENT_AUTH, "none").equalsIgnoreCase("none")) {
             terms.put(
                     SettingRule.TRUSTED,
-                    stores.of(values).trusted().stream().map(LocalTerms::identity).collect(Collectors.joining(",")));
+                    stores.of(values).trusted().stream()
+                            .map(LocalTerms::identity)
+                            .collect(Collectors.joining(",")));
         }
         return terms;
     }
@@ -127,7 +130,8 @@ final class LocalTerms {
         String subject = certificate instanceof X509Certificate named
                 ? named.getSubjectX500Principal().getName().replace(',', ' ')
                 : "";
-        String key = Base64.getEncoder().encodeToString(certificate.getPublicKey().getEncoded());
+        String key =
+                Base64.getEncoder().encodeToString(certificate.getPublicKey().getEncoded());
         return subject + " (key " + Digest.of(key).substring(0, 8) + ")";
     }
 
@@ -145,6 +149,8 @@ final class LocalTerms {
         if (value instanceof List<?> list) {
             return list.stream().map(LocalTerms::text).collect(Collectors.joining(","));
         }
-        return value instanceof Class<?> type ? type.getName() : Objects.toString(value, "").trim();
+        return value instanceof Class<?> type
+                ? type.getName()
+                : Objects.toString(value, "").trim();
     }
 }

@@ -50,9 +50,9 @@ public final class OtherDirection implements Component {
     @Override
     public void start() {
         broker.threads().repeat("likeness", PAUSE, () -> {
- likeness.refresh(links());
- wayBack.refresh(links());
-});
+            likeness.refresh(links());
+            wayBack.refresh(links());
+        });
         broker.threads().repeat("fresh-connections", PAUSE, this::tryConnections);
     }
 
@@ -81,7 +81,9 @@ public final class OtherDirection implements Component {
         Map<String, List<Certificate>> all = new TreeMap<>();
         terms.protocols().forEach((listener, protocol) -> {
             if (protocol.name.endsWith("SSL")) {
-                all.put("of the listener " + listener, stores.of(terms.settingsOf(listener)).presented());
+                all.put(
+                        "of the listener " + listener,
+                        stores.of(terms.settingsOf(listener)).presented());
             }
         });
         all.put("in peer.ssl.keystore", stores.of(Agent.settings().peer()).presented());
@@ -98,7 +100,10 @@ public final class OtherDirection implements Component {
         }
         certificates.forEach((use, chain) -> chain.forEach(certificate -> {
             if (certificate instanceof X509Certificate dated) {
-                new Expiry(dated.getSubjectX500Principal().getName(), use, dated.getNotAfter().toInstant())
+                new Expiry(
+                                dated.getSubjectX500Principal().getName(),
+                                use,
+                                dated.getNotAfter().toInstant())
                         .problem(Instant.now())
                         .ifPresent(report.problems()::add);
             }

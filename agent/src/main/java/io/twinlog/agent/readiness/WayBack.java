@@ -47,7 +47,8 @@ final class WayBack {
                 Stream.concat(
                                 broker.topics(call.link()).stream().map(LocalCluster.Topic::name),
                                 Stream.of(Shadow.values()).map(Shadow::sourceTopic))
-                        .filter(topic -> !acls.authorize(client, AclOperation.READ, ResourceType.TOPIC, topic, false, false, 1))
+                        .filter(topic ->
+                                !acls.authorize(client, AclOperation.READ, ResourceType.TOPIC, topic, false, false, 1))
                         .toList());
     }
 
@@ -55,7 +56,8 @@ final class WayBack {
         List<Link> written = links.stream()
                 .filter(link -> broker.isDriver() && link.state().inOffice())
                 .toList();
-        answers.keySet().retainAll(written.stream().map(link -> link.spec().id()).toList());
+        answers.keySet()
+                .retainAll(written.stream().map(link -> link.spec().id()).toList());
         for (Link link : written) {
             broker.network()
                     .call(Address.peer(link.spec()), new TryReading(link.name()), TIMEOUT)

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 /** A setting that a new Kafka release adds fails here until someone has decided whether it can refuse a client. */
 class SettingRuleTest {
     /** Defaults of topics, which cross over with each topic. */
-    private static final String OF_TOPICS = "log.* message.max.bytes min.insync.replicas compression.* unclean.leader.election.*";
+    private static final String OF_TOPICS =
+            "log.* message.max.bytes min.insync.replicas compression.* unclean.leader.election.*";
 
     /** Share groups' progress does not cross over, which has a problem of its own. */
     private static final String OF_SHARE_GROUPS = "group.share.* share.* errors.deadletterqueue.*";
@@ -63,12 +64,14 @@ class SettingRuleTest {
 
     @Test
     void limitsAreNumbersWithADefaultAndNoSecretIsCompared() {
-        AbstractKafkaConfig.CONFIG_DEF.configKeys().forEach((name, key) -> SettingRule.of(name).ifPresent(rule -> {
-            assertThat(key.type).as(name).isNotEqualTo(ConfigDef.Type.PASSWORD);
-            if (List.of(SettingRule.AT_LEAST, SettingRule.AT_MOST).contains(rule)) {
-                assertThat(key.defaultValue).as(name).isInstanceOf(Number.class);
-            }
-        }));
+        AbstractKafkaConfig.CONFIG_DEF
+                .configKeys()
+                .forEach((name, key) -> SettingRule.of(name).ifPresent(rule -> {
+                    assertThat(key.type).as(name).isNotEqualTo(ConfigDef.Type.PASSWORD);
+                    if (List.of(SettingRule.AT_LEAST, SettingRule.AT_MOST).contains(rule)) {
+                        assertThat(key.defaultValue).as(name).isInstanceOf(Number.class);
+                    }
+                }));
     }
 
     @Test
@@ -81,8 +84,12 @@ class SettingRuleTest {
                         List.of("auto.create.topics.enable", "false", "true"))
                 .forEach(row -> {
                     SettingRule rule = SettingRule.of(row.get(0)).orElseThrow();
-                    assertThat(rule.isMet(row.get(1), row.get(2))).as(row.get(0)).isTrue();
-                    assertThat(rule.isMet(row.get(2), row.get(1))).as(row.get(0)).isFalse();
+                    assertThat(rule.isMet(row.get(1), row.get(2)))
+                            .as(row.get(0))
+                            .isTrue();
+                    assertThat(rule.isMet(row.get(2), row.get(1)))
+                            .as(row.get(0))
+                            .isFalse();
                 });
     }
 }

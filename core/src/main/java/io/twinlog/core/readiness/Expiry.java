@@ -20,7 +20,8 @@ public record Expiry(String subject, String use, Instant end) {
                 : Optional.of(new Problem(
                         "certificate-expires",
                         expired,
-                        "The certificate " + subject + " " + use + (expired ? " expired at " : " expires at ") + end + ".",
+                        "The certificate " + subject + " " + use + (expired ? " expired at " : " expires at ") + end
+                                + ".",
                         "Replace it; from then on every new connection fails."));
     }
 }

@@ -98,7 +98,8 @@ public enum SettingRule {
                     case AT_LEAST -> new BigDecimal(standby).compareTo(new BigDecimal(writer)) >= 0;
                     case AT_MOST -> new BigDecimal(standby).compareTo(new BigDecimal(writer)) <= 0;
                     case INCLUDES -> items(standby).containsAll(items(writer));
-                    case INCLUDES_UNLESS_DEFAULT -> standby.isEmpty() || (!writer.isEmpty() && INCLUDES.isMet(writer, standby));
+                    case INCLUDES_UNLESS_DEFAULT ->
+                        standby.isEmpty() || (!writer.isEmpty() && INCLUDES.isMet(writer, standby));
                     case ENABLED -> Boolean.parseBoolean(standby);
                     case EQUAL -> false;
                 };
@@ -116,6 +117,8 @@ public enum SettingRule {
     }
 
     private static Set<String> items(String list) {
-        return Arrays.stream(list.split(",", -1)).filter(item -> !item.isEmpty()).collect(Collectors.toSet());
+        return Arrays.stream(list.split(",", -1))
+                .filter(item -> !item.isEmpty())
+                .collect(Collectors.toSet());
     }
 }

@@ -25,7 +25,11 @@ public record Certificates(Path dir, String password) {
         List<String> command = new ArrayList<>(List.of(keytool.toString(), "-genkeypair", "-keyalg", "EC"));
         Launcher.SHORT_LIVED.forEach(option -> command.add("-J" + option));
         command.addAll(List.of("-alias", name, "-dname", "CN=" + name, "-ext", "san=ip:127.0.0.1"));
-        command.addAll(List.of("-validity", String.valueOf(validDays), "-keystore", keyStore(name).toString()));
+        command.addAll(List.of(
+                "-validity",
+                String.valueOf(validDays),
+                "-keystore",
+                keyStore(name).toString()));
         command.addAll(List.of("-storepass:env", "STORE_PASSWORD"));
         Path output = dir.resolve(name + ".log");
         ProcessBuilder tool =
