@@ -125,16 +125,19 @@ class AwkwardTopicsIT {
 
     @Test
     @Order(4)
-    void aBatchThatTakesTheLineLongerThanAnyTimeoutArrivesAndHoldsUpNoGroupOffset() {
+    void aBatchThatTakesTheLineLongerThanAnyTimeoutArrivesAndHoldsUpNoShadow() {
         sandbox.slow("east", "west", 1_000_000);
         try (var producer = east.producer(HUGE)) {
             Site.send(producer, LARGE, "one=" + "x".repeat(15_000_000));
         }
+        // The offset itself counts only with all that was acknowledged before it, so its shadow is looked at.
+        long before = shadowedOffsets();
         commit(PAY, 7);
 
-        eventually().until(() -> committed(PAY) == 7);
+        eventually().until(() -> shadowedOffsets() > before);
         assertThat(west.offset(LARGE, OffsetSpec.latest())).isZero();
         eventually().until(() -> west.offset(LARGE, OffsetSpec.latest()) == 1);
+        eventually().until(() -> committed(PAY) == 7);
         sandbox.slow("east", "west", 0);
     }
 
@@ -201,6 +204,13 @@ class AwkwardTopicsIT {
         String exported = sandbox.run("east", "quarantine", "export", "--topic", LARGE.topic()).stdout();
         assertThat(exported.contains(Base64.getEncoder().encodeToString(Utils.utf8("y".repeat(70_000_000)))))
                 .isTrue();
+    }
+
+    private static long shadowedOffsets() {
+        return Stream.of(Path.of(west.broker(201).logDir()).toFile().listFiles())
+                .filter(folder -> folder.getName().matches("__twinlog\\.main\\..*\\.offsets-[0-9]+"))
+                .mapToLong(folder -> new ReplicaFiles(folder.toPath()).bytes().length)
+                .sum();
     }
 
     private static void fill(TopicPartition partition, int records) {
