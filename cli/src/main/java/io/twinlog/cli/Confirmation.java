@@ -1,10 +1,18 @@
 package io.twinlog.cli;
 
+import java.io.BufferedReader;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
 import io.twinlog.core.Refusal;
-import java.io.Console;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
+import java.io.UncheckedIOException;
 import picocli.CommandLine.Option;
 
-/** Asks a person at a terminal before a step that cannot be taken back. Scripts are never asked. */
+/** Asks a person at a terminal before a step that cannot be taken back, wherever the output goes. Scripts are never asked. */
 public final class Confirmation {
     @Option(
             names = {"-y", "--yes"},
@@ -12,13 +20,31 @@ public final class Confirmation {
     boolean yes;
 
     public void ask(String question) {
-        Console console = System.console();
-        if (yes || console == null) {
+        ask(() -> question);
+    }
+
+    /** @param question worked out only if there is someone to ask */
+    public void ask(Supplier<String> question) {
+        // The launcher sets it, since Java cannot tell whether standard input alone is a terminal.
+        if (yes || !Boolean.getBoolean("twinlog.keyboard")) {
             return;
         }
-        String answer = console.readLine("%s [y/N] ", question);
-        if (answer == null || !answer.strip().matches("(?i)y(es)?")) {
-            throw new Refusal("Nothing was changed; answer y, or add --yes, to go ahead.");
+        try {
+            show(Text.printable(question.get()) + " [y/N] ");
+            String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+            if (answer == null || !answer.strip().matches("(?i)y(es)?")) {
+                throw new Refusal("Nothing was changed; answer y, or add --yes, to go ahead.");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void show(String prompt) {
+        try {
+            Files.writeString(Path.of("/dev/tty"), prompt, StandardOpenOption.WRITE);
+        } catch (IOException noTerminalDevice) {
+            System.err.print(prompt);
         }
     }
 }

@@ -1,5 +1,14 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.call.Call;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Links;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator.FollowFlip;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.call.Operator.StartFlip;
@@ -18,31 +27,74 @@ abstract class FlipCommand extends ClusterCommand {
     @Mixin
     Confirmation confirmation;
 
-    abstract StartFlip order();
+    @Option(names = "--all-links", description = "Every link for which this cluster needs it, at once.")
+    boolean allLinks;
 
-    abstract String question();
+    abstract StartFlip order(@Nullable String link);
+
+    /** @param cluster its name */
+    abstract String question(String cluster);
 
     @Override
     protected final void run(Remote cluster) throws InterruptedException {
+        if (allLinks && options.link() != null) {
+            throw new Refusal("--link and --all-links exclude each other; give one of them.");
+        }
         long readyNanos = System.nanoTime();
         cluster.greet();
-        StartFlip order = order().after(Warmup.millisBefore(readyNanos), (System.nanoTime() - readyNanos) / 1_000_000);
+        long startMs = Warmup.millisBefore(readyNanos);
+        long connectMs = (System.nanoTime() - readyNanos) / 1_000_000;
         if (!dryRun) {
-            confirmation.ask(question());
+            confirmation.ask(() -> situation(cluster) + question(cluster.name()));
         }
+        if (allLinks) {
+            RegionFlip region = RegionFlip.of(
+                    cluster,
+                    order(null).kind(),
+                    link -> flip(cluster, order(link).after(startMs, connectMs), link + ": "));
+            output.result(region.json(cluster), () -> region.text(cluster));
+            failIf(region.failed());
+        } else {
+            FlipReport report = flip(cluster, order(options.link()).after(startMs, connectMs), "");
+            output.result(FlipText.json(report).put("cluster_name", cluster.name()), () -> FlipText.of(report, cluster.subject()));
+        }
+    }
+
+    /** So that a command to the wrong cluster shows before it is confirmed. */
+    private String situation(Remote cluster) {
+        List<Link> links = cluster.ask(new Operator.ListLinks()).links();
+        return (allLinks ? links : List.of(Links.choose(links, options.link())))
+                .stream()
+                        .map(link -> "Link '%s': %s is %s; the other cluster is %s.\n"
+                                .formatted(
+                                        link.name(),
+                                        cluster.name(),
+                                        link.phase().role().replaceFirst("writer|standby", "the $0"),
+                                        cluster.peerName(link)))
+                        .collect(Collectors.joining());
+    }
+
+    private FlipReport flip(Remote cluster, StartFlip order, String prefix) throws InterruptedException {
         long startNanos = System.nanoTime();
-        Progress progress = new FlipStart(cluster::insist).order(order);
+        Consumer<String> tell = line ->
+                output.progress("[%7s] %s%s".formatted(Text.time((System.nanoTime() - startNanos) / 1_000_000), prefix, line));
+        FlipStart.Cluster patient = new FlipStart.Cluster() {
+            @Override
+            public <R> R insist(Call<R> call) throws InterruptedException {
+                return cluster.insist(call, tell);
+            }
+        };
+        Progress progress = new FlipStart(patient).order(order);
         String told = "";
         FlipReport done;
         while ((done = progress.report()) == null) {
             if (!progress.activity().equals(told)) {
                 told = progress.activity();
-                output.progress("[%7s] %s".formatted(Text.time((System.nanoTime() - startNanos) / 1_000_000), told));
+                tell.accept(told);
             }
-            progress = cluster.insist(new FollowFlip(progress.link(), order.kind(), progress.generation()));
+            progress = patient.insist(new FollowFlip(progress.link(), order.kind(), progress.generation()));
         }
-        FlipReport report = done;
-        output.result(FlipText.json(report), () -> FlipText.of(report));
+        return done;
     }
 
     @Command(
@@ -61,13 +113,13 @@ abstract class FlipCommand extends ClusterCommand {
         Duration timeout;
 
         @Override
-        StartFlip order() {
-            return new StartFlip(options.link(), Kind.SWITCHOVER, dryRun, timeout.toMillis(), false);
+        StartFlip order(@Nullable String link) {
+            return new StartFlip(link, Kind.SWITCHOVER, dryRun, timeout.toMillis(), false);
         }
 
         @Override
-        String question() {
-            return "Pause writes briefly and make this cluster the writer?";
+        String question(String cluster) {
+            return "Pause writes briefly and make " + cluster + " the writer?";
         }
     }
 
@@ -92,15 +144,15 @@ abstract class FlipCommand extends ClusterCommand {
         boolean deposeLiveWriter;
 
         @Override
-        StartFlip order() {
-            return new StartFlip(options.link(), Kind.FAILOVER, dryRun, 0, vouchPeerDead)
+        StartFlip order(@Nullable String link) {
+            return new StartFlip(link, Kind.FAILOVER, dryRun, 0, vouchPeerDead)
                     .deposingLiveWriter(deposeLiveWriter);
         }
 
         @Override
-        String question() {
+        String question(String cluster) {
             return (vouchPeerDead ? "If the other cluster is alive, both will take writes. " : "")
-                    + "Give up what has not arrived and make this cluster the writer?";
+                    + "Give up what has not arrived and make " + cluster + " the writer?";
         }
     }
 
@@ -114,13 +166,13 @@ abstract class FlipCommand extends ClusterCommand {
             })
     static final class Rejoin extends FlipCommand {
         @Override
-        StartFlip order() {
-            return new StartFlip(options.link(), Kind.REJOIN, dryRun, 0, false);
+        StartFlip order(@Nullable String link) {
+            return new StartFlip(link, Kind.REJOIN, dryRun, 0, false);
         }
 
         @Override
-        String question() {
-            return "Move what the new writer never got to quarantine, and make this cluster the standby?";
+        String question(String cluster) {
+            return "Move what the new writer never got to quarantine, and make " + cluster + " the standby?";
         }
     }
 }

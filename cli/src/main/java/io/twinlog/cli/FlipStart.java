@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import java.time.Duration;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator.DescribeLink;
@@ -20,6 +22,8 @@ final class FlipStart {
         <R> R insist(Call<R> call) throws InterruptedException;
     }
 
+    private static final Duration REPEAT_WINDOW = Duration.ofMinutes(2);
+
     private final Cluster cluster;
 
     FlipStart(Cluster cluster) {
@@ -38,11 +42,24 @@ final class FlipStart {
                 throw refusal;
             }
             Link now = cluster.insist(new DescribeLink(order.link())).link();
-            if (before.stream().noneMatch(then -> tookOffice(then, now))) {
-                throw refusal;
+            if (before.stream().anyMatch(then -> tookOffice(then, now))) {
+                return new Progress(now.name(), now.generation(), "reading the report", null);
             }
-            return new Progress(now.name(), now.generation(), "reading the report", null);
+            if (order.kind() == Kind.SWITCHOVER && justSwitchedOver(now)) {
+                return new Progress(now.name(), now.generation(), "already switched over; reading the report", null);
+            }
+            throw refusal;
         }
+    }
+
+    /** A script that retries needs the same report. Later, the command is more likely meant for the other cluster. */
+    private boolean justSwitchedOver(Link link) throws InterruptedException {
+        return link.state().inOffice()
+                && cluster.insist(new Operator.ReadHistory(link.name())).events().stream()
+                        .anyMatch(event -> event.generation() == link.generation()
+                                && event.report() != null
+                                && event.report().kind() == Kind.SWITCHOVER
+                                && System.currentTimeMillis() - event.timeMs() < REPEAT_WINDOW.toMillis());
     }
 
     private static boolean tookOffice(Link then, Link now) {

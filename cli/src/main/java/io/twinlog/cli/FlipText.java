@@ -27,9 +27,10 @@ final class FlipText {
         return json;
     }
 
-    static String of(FlipReport report) {
+    /** @param cluster how a sentence about it starts */
+    static String of(FlipReport report, String cluster) {
         boolean leftAlone = report.kind() == Kind.FAILOVER && !report.dryRun();
-        return headline(report)
+        return headline(report, cluster)
                 + details(report)
                 + (leftAlone ? "When the other cluster is back, run 'twinlog rejoin' against it." : "");
     }
@@ -107,10 +108,10 @@ final class FlipText {
                 .sum();
     }
 
-    private static String headline(FlipReport report) {
+    private static String headline(FlipReport report, String cluster) {
         return "%s the %s of link '%s' in generation %d.\n"
                 .formatted(
-                        report.dryRun() ? "Dry run, nothing changed: this cluster would be" : "This cluster is",
+                        report.dryRun() ? "Dry run, nothing changed. " + cluster + " would be" : cluster + " is",
                         report.kind() == Kind.REJOIN ? "standby" : "writer",
                         report.link(),
                         report.generation());

@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.Events;
 import io.twinlog.core.call.Operator.ReadHistory;
 import io.twinlog.core.report.Event;
@@ -25,6 +26,10 @@ final class HistoryCommand extends ClusterCommand {
     @Override
     protected void run(Remote cluster) {
         Events history = cluster.ask(new ReadHistory(options.link()));
+        if (history.events().isEmpty() && options.link() != null) {
+            // A deleted link has a history, and an unknown one is refused here.
+            cluster.ask(new Operator.DescribeLink(options.link()));
+        }
         output.result(history, () -> text(history.events()));
     }
 

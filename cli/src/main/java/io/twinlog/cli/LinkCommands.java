@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.Operator.AcceptDeletion;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.CreateLink;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
             LinkCommands.Create.class,
             LinkCommands.ListAll.class,
             LinkCommands.Describe.class,
-            LinkCommands.Alter.class,
+            AlterCommand.class,
             LinkCommands.Pause.class,
             LinkCommands.Resume.class,
             LinkCommands.AcceptTopicDeletion.class,
@@ -71,13 +72,23 @@ final class LinkCommands {
         @Mixin
         FilterOptions filters;
 
+        @Option(names = "--name", paramLabel = "NAME", description = "What prompts and reports call this cluster.")
+        @Nullable
+        String name;
+
+        @Option(names = "--standby-name", paramLabel = "NAME", description = "What they call the standby.")
+        @Nullable
+        String standbyName;
+
         @Option(names = "--dry-run", description = "Run every check, and create nothing.")
         boolean dryRun;
 
         @Override
         protected void run(Remote cluster) {
+            String link = Objects.requireNonNullElse(options.link(), "main");
+            var naming = new ClusterNames.NameClusters(link, name, standbyName);
             LinkInfo info = cluster.order(new CreateLink(
-                    Objects.requireNonNullElse(options.link(), "main"),
+                    link,
                     standby.list(),
                     Objects.requireNonNullElse(writer, options.bootstrap).list(),
                     witness,
@@ -87,10 +98,13 @@ final class LinkCommands {
                     filters.principals(NameFilter.ALL),
                     filters.followingListeners(List.of()),
                     dryRun));
+            if (!dryRun && (name != null || standbyName != null)) {
+                cluster.name(naming);
+            }
             String last = dryRun
                     ? "Dry run: every check passed, and nothing was created."
                     : "Created. 'twinlog status' on the standby shows when it is promotable.";
-            output.result(LinkText.json(info).put("dry_run", dryRun), () -> LinkText.of(info) + last);
+            output.result(LinkText.json(info, cluster).put("dry_run", dryRun), () -> LinkText.of(info, cluster) + last);
         }
     }
 
@@ -109,7 +123,7 @@ final class LinkCommands {
                             link.name(),
                             link.phase().role() + (link.spec().paused() ? " (paused)" : ""),
                             link.generation(),
-                            link.spec().peerClusterId(),
+                            cluster.peerName(link),
                             LinkText.filter(link.spec().topics())),
                     "LINK",
                     "ROLE",
@@ -129,7 +143,7 @@ final class LinkCommands {
         @Override
         protected final void run(Remote cluster) {
             LinkInfo info = act(cluster);
-            output.result(LinkText.json(info), () -> LinkText.of(info));
+            output.result(LinkText.json(info, cluster), () -> LinkText.of(info, cluster));
         }
 
         final AlterLink pausing(boolean paused) {
@@ -145,61 +159,6 @@ final class LinkCommands {
         @Override
         LinkInfo act(Remote cluster) {
             return cluster.ask(new DescribeLink(options.link()));
-        }
-    }
-
-    @Command(
-            name = "alter",
-            description = "Change a running link. A pattern flag replaces its list, and '' empties it.",
-            footer = {
-                "  twinlog link alter --bootstrap-server east-1:9092 --exclude-topics 'scratch.*'",
-                "  twinlog link alter --bootstrap-server east-1:9092 --throttle 50MB"
-            })
-    static final class Alter extends Showing {
-        @Mixin
-        FilterOptions filters;
-
-        @Option(names = "--peer", paramLabel = "HOST:PORT,...", description = "Where this cluster reaches the other.")
-        @Nullable
-        Addresses peer;
-
-        @Option(names = "--witness", paramLabel = "URL", description = "Where this cluster reaches the witness.")
-        @Nullable
-        String witness;
-
-        @Option(
-                names = "--peer-witness",
-                paramLabel = "URL",
-                description = "Where the other cluster reaches the new witness, if not at --witness.")
-        @Nullable
-        String peerWitness;
-
-        @Option(
-                names = "--throttle",
-                paramLabel = "BYTES",
-                converter = Units.Bytes.class,
-                description = "The most that each broker copies a second while catching up; 0 for no limit.")
-        @Nullable
-        Long throttle;
-
-        @Override
-        LinkInfo act(Remote cluster) {
-            LinkSpec now = cluster.ask(new DescribeLink(options.link())).link().spec();
-            return cluster.order(new AlterLink(
-                    now.name(),
-                    ifChanged(now.topics(), filters.topics(now.topics())),
-                    ifChanged(now.groups(), filters.groups(now.groups())),
-                    ifChanged(now.principals(), filters.principals(now.principals())),
-                    ifChanged(now.followingListeners(), filters.followingListeners(now.followingListeners())),
-                    peer == null ? null : peer.list(),
-                    witness,
-                    peerWitness == null ? witness : peerWitness,
-                    throttle,
-                    null));
-        }
-
-        private static <T> @Nullable T ifChanged(T now, T wanted) {
-            return wanted.equals(now) ? null : wanted;
         }
     }
 
@@ -260,8 +219,10 @@ final class LinkCommands {
 
         @Override
         protected void run(Remote cluster) {
-            String name = cluster.ask(new DescribeLink(options.link())).link().name();
-            confirmation.ask("Remove link '" + name + "' and end its protection?");
+            Link link = cluster.ask(new DescribeLink(options.link())).link();
+            String name = link.name();
+            confirmation.ask(() -> "Remove link '%s' between %s and %s, and end its protection?"
+                    .formatted(name, cluster.name(), cluster.peerName(link)));
             cluster.order(new DeleteLink(name, vouchPeerDead));
             output.result(
                     Map.of("deleted", name),
@@ -280,7 +241,7 @@ final class LinkCommands {
 
         @Override
         protected void run(Remote cluster) {
-            confirmation.ask("Have the other cluster's applications all restarted without this cluster's addresses?");
+            confirmation.ask(() -> "Have the other cluster's applications all restarted without the addresses of " + cluster.name() + "?");
             Set<String> reopened =
                     cluster.order(new ClosedListeners.ReopenListeners()).names();
             output.result(

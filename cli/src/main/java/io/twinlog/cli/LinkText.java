@@ -22,17 +22,17 @@ final class LinkText {
                 .put("generation", link.generation());
     }
 
-    static ObjectNode json(LinkInfo info) {
-        return json(info.link()).set("matching_topics", Json.TEXT.valueToTree(info.topics()));
+    static ObjectNode json(LinkInfo info, Remote cluster) {
+        return json(info.link()).put("cluster_name", cluster.name()).put("peer_name", cluster.peerName(info.link())).set("matching_topics", Json.TEXT.valueToTree(info.topics()));
     }
 
-    static String of(LinkInfo info) {
+    static String of(LinkInfo info, Remote cluster) {
         LinkSpec spec = info.link().spec();
         List<String> topics = info.topics().stream().map(Topic::name).sorted().toList();
         long throttle = spec.throttleBytesPerSecond();
         return """
                 Link '%s'%s
-                  This cluster:         %s, generation %d
+                  This cluster:         %s, %s, generation %d
                   Other cluster:        %s at %s
                   Witness:              %s
                   Topics:               %s
@@ -44,9 +44,10 @@ final class LinkText {
                 """.formatted(
                         spec.name(),
                         spec.paused() ? " (paused)" : "",
+                        cluster.name(),
                         info.link().phase().role(),
                         info.link().generation(),
-                        spec.peerClusterId(),
+                        cluster.peerName(info.link()),
                         Text.some(spec.peerBootstrap(), 3),
                         spec.witness(),
                         filter(spec.topics()),

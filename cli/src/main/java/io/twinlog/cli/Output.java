@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
 import java.io.ByteArrayOutputStream;
@@ -23,8 +25,19 @@ public final class Output {
     }
 
     public void result(Object value, Supplier<String> text) {
-        out().println(json ? Json.write(value) : Text.printable(text.get().stripTrailing()));
+        out().println(json ? Json.write(withProducersAsText(value)) : Text.printable(text.get().stripTrailing()));
         out().flush();
+    }
+
+    /** Producer IDs pass 2^53, which jq and JavaScript would round. */
+    private static Object withProducersAsText(Object value) {
+        JsonNode tree = Json.TEXT.valueToTree(value);
+        for (JsonNode parent : tree.findParents("producer_id")) {
+            if (parent.has("producer_epoch")) {
+                ((ObjectNode) parent).put("producer_id", parent.path("producer_id").asText());
+            }
+        }
+        return tree;
     }
 
     public void progress(String line) {

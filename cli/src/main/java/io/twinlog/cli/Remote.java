@@ -1,5 +1,12 @@
 package io.twinlog.cli;
 
+import java.util.concurrent.atomic.AtomicReference;
+import io.twinlog.core.call.ClusterNames;
+import java.util.function.Consumer;
+import io.twinlog.core.Futures;
+import io.twinlog.core.link.Link;
+import java.util.TimerTask;
+import java.util.Timer;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
@@ -28,6 +35,8 @@ public final class Remote implements AutoCloseable {
     private static final Duration ORDER_LIMIT = Duration.ofMinutes(2);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration FIRST_REMINDER = Duration.ofMillis(2500);
+    private static final Duration REMINDERS = Duration.ofSeconds(5);
     private static final int MOST_GREETINGS = 4;
     private static final String ASK_AGAIN = "try again, or look at its brokers' logs.";
 
@@ -36,6 +45,7 @@ public final class Remote implements AutoCloseable {
     private final Connections connections;
     private final ClusterClient client;
     private volatile boolean greeted;
+    private volatile ClusterNames.@Nullable Named names;
 
     Remote(List<String> bootstrap, @Nullable Path commandConfig) {
         this.bootstrap = bootstrap;
@@ -59,12 +69,32 @@ public final class Remote implements AutoCloseable {
     }
 
     /** Sends a call that may be repeated until it is answered, as it must be while brokers come and go. */
-    <R> R insist(Call<R> call) throws InterruptedException {
+    <R> R insist(Call<R> call, Consumer<String> progress) throws InterruptedException {
         long startNanos = System.nanoTime();
+        AtomicReference<String> obstacle = new AtomicReference<>("no answer yet");
+        Timer reminder = new Timer("reminder", true);
+        reminder.schedule(
+                new TimerTask() {
+                    @Override
+                    public void run() {
+                        progress.accept("still asking " + address() + " (" + obstacle + "); 'twinlog status' may say why");
+                    }
+                },
+                FIRST_REMINDER.toMillis(),
+                REMINDERS.toMillis());
+        try {
+            return insist(call, startNanos, obstacle);
+        } finally {
+            reminder.cancel();
+        }
+    }
+
+    private <R> R insist(Call<R> call, long startNanos, AtomicReference<String> obstacle) throws InterruptedException {
         while (true) {
             try {
                 return client.call(call, QUESTION_LIMIT);
             } catch (NoAnswer e) {
+                obstacle.set(Futures.message(e));
                 if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
                     throw noAnswer(
                             e, "it goes on by itself once it can, and repeating the command shows how far it is.");
@@ -95,6 +125,47 @@ public final class Remote implements AutoCloseable {
     /** The first address, which stands for the cluster before people. */
     public String address() {
         return bootstrap.get(0);
+    }
+
+    /** What the operator has called this cluster, or else its address. */
+    public String name() {
+        return names().byId().getOrDefault(names().clusterId(), address());
+    }
+
+    /** For the start of a sentence. */
+    String subject() {
+        return isNamed() ? "Cluster " + name() : "This cluster";
+    }
+
+    boolean isNamed() {
+        return names().byId().containsKey(names().clusterId());
+    }
+
+    /** What the operator has called a link's other cluster, or else its ID. */
+    public String peerName(Link link) {
+        return nameOf(link.spec().peerClusterId());
+    }
+
+    String nameOf(String clusterId) {
+        return names().byId().getOrDefault(clusterId, clusterId);
+    }
+
+    void name(ClusterNames.NameClusters naming) {
+        names = order(naming);
+    }
+
+    /** No command fails for want of a name. */
+    private ClusterNames.Named names() {
+        ClusterNames.Named known = names;
+        if (known == null) {
+            try {
+                known = client.call(new ClusterNames.ReadNames(), GREETING_LIMIT);
+            } catch (Refusal | NoAnswer e) {
+                known = new ClusterNames.Named("", Map.of());
+            }
+            names = known;
+        }
+        return known;
     }
 
     public Connections connections() {

@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.store.Json;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Show this cluster's view of a link, the worst first.",
+        description = "Show this cluster's view of its links, the worst first.",
         footer = {
             "  twinlog status --bootstrap-server west-1:9092 --watch",
             "  twinlog status --bootstrap-server west-1:9092 --json"
@@ -34,11 +35,11 @@ final class StatusCommand extends ClusterCommand {
 
     @Override
     protected void run(Remote cluster) throws InterruptedException {
-        show(cluster.ask(new Status(options.link())));
+        show(cluster);
         while (watch && !output.out().checkError()) {
             Thread.sleep(interval.toMillis());
             try {
-                show(cluster.ask(new Status(options.link())));
+                show(cluster);
             } catch (NoAnswer | Refusal e) {
                 // The last good screen must not stay up as if it were true.
                 clear();
@@ -47,15 +48,16 @@ final class StatusCommand extends ClusterCommand {
         }
     }
 
-    private void show(LinkStatus status) {
+    private void show(Remote cluster) {
+        LinkStatuses statuses = LinkStatuses.ask(cluster, options.link());
         clear();
-        output.result(status, () -> StatusText.of(status));
+        statuses.print(output, Json.TEXT::valueToTree, StatusText::of);
     }
 
     private void clear() {
         if (watch && !output.json()) {
             String time = LocalTime.now().truncatedTo(ChronoUnit.SECONDS).toString();
-            output.out().print((System.console() == null ? "\n" : CLEAR_SCREEN) + time + "  ");
+            output.out().print((Boolean.getBoolean("twinlog.screen") ? CLEAR_SCREEN : "\n") + time + "  ");
         }
     }
 }

@@ -42,6 +42,7 @@ public final class Twinlog {
             FlipCommand.Switchover.class,
             FlipCommand.Failover.class,
             FlipCommand.Rejoin.class,
+            FailbackCommand.class,
             ContinueAloneCommand.class,
             HistoryCommand.class,
             LostCommand.class,

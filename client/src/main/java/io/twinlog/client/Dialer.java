@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import java.util.Locale;
 import io.twinlog.core.Refusal;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,8 +32,26 @@ public interface Dialer {
         };
     }
 
+    private static boolean hasLoginFile(AdminClientConfig config) {
+        try {
+            JaasContext.loadClientContext(config.values());
+            return true;
+        } catch (IllegalArgumentException | SecurityException e) {
+            return false;
+        }
+    }
+
     /** Kafka's message for a misquoted login repeats parts of the password, and would reach logs and {@code status}. */
     private static void checkLogin(AdminClientConfig config) {
+        if (config.getString(AdminClientConfig.SECURITY_PROTOCOL_CONFIG).toUpperCase(Locale.ROOT).startsWith("SASL")) {
+            String mechanism = config.getString(SaslConfigs.SASL_MECHANISM);
+            if (!mechanism.equals(mechanism.toUpperCase(Locale.ROOT))) {
+                throw new Refusal("The setting sasl.mechanism must be in capitals; write " + mechanism.toUpperCase(Locale.ROOT) + ".");
+            }
+            if (config.getPassword(SaslConfigs.SASL_JAAS_CONFIG) == null && !hasLoginFile(config)) {
+                throw new Refusal("The setting security.protocol asks for SASL, but there is no login; add sasl.jaas.config.");
+            }
+        }
         try {
             if (config.getPassword(SaslConfigs.SASL_JAAS_CONFIG) != null) {
                 JaasContext.loadClientContext(config.values());

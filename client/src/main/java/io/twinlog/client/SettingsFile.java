@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import java.nio.charset.StandardCharsets;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.Spelling;
 import java.io.IOException;
@@ -74,16 +75,31 @@ public final class SettingsFile {
         return names;
     }
 
+    /** UTF-16 without a byte-order mark is valid UTF-8 too, and shows only by its zero bytes. */
+    public static String text(Path file) throws IOException {
+        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        if (text.contains("\0")) {
+            throw new Refusal("The file " + file + " is UTF-16, or not text at all; save it as UTF-8.");
+        }
+        return text.replace("\uFEFF", "");
+    }
+
     public static Map<String, String> read(Path file) {
         Properties properties = new Properties();
         try {
-            properties.load(new java.io.StringReader(Files.readString(file).replace("\uFEFF", "")));
-        } catch (java.nio.charset.CharacterCodingException e) {
-            throw new Refusal("The settings file " + file + " is not UTF-8 text; save it as UTF-8.");
+            properties.load(new java.io.StringReader(text(file)));
         } catch (IOException | IllegalArgumentException e) {
             throw new Refusal("Cannot read the settings file " + file + " ("
                     + e.getClass().getSimpleName() + "); check its path, permissions and backslashes.");
         }
+        properties.forEach((key, value) -> {
+            if ((key + "" + value).contains("\uFFFD")) {
+                throw new Refusal("The settings file " + file + " is not UTF-8 text; save it as UTF-8.");
+            }
+            if (key.toString().contains("\u00A0")) {
+                throw new Refusal("The settings file " + file + " has a no-break space in or beside a setting's name; retype its spaces.");
+            }
+        });
         Map<String, String> settings = new TreeMap<>();
         properties
                 .stringPropertyNames()

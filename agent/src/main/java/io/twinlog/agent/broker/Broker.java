@@ -1,5 +1,8 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.agent.controller.AgentFeature;
+import org.apache.kafka.metadata.ControllerRegistration;
+import org.apache.kafka.common.internals.Topic;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.core.call.LocalCluster;
@@ -136,6 +139,10 @@ public final class Broker implements LocalCluster {
         return registration != null
                 && !registration.fenced()
                 && registration.epoch() == server.lifecycleManager().brokerEpoch();
+    }
+
+    public List<ControllerRegistration> controllers(MetadataImage image) {
+        return AgentFeature.voters(image.cluster().controllers().values(), server.raftManager().client());
     }
 
     public BrokerServer server() {

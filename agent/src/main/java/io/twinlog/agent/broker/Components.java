@@ -1,5 +1,7 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.agent.links.LinkGuards;
+import io.twinlog.agent.links.Naming;
 import io.twinlog.agent.fence.Fence;
 import io.twinlog.agent.fence.SuffixAnswers;
 import io.twinlog.agent.fence.UncutPartitions;
@@ -47,6 +49,8 @@ final class Components {
         all.add(new io.twinlog.agent.groups.Groups(broker));
 
         // Topic sync, upgrades and status.
+        all.add(new Naming(broker));
+        all.add(new LinkGuards(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
         all.add(new StatusService(broker));

@@ -69,7 +69,7 @@ final class Versions implements Component {
                 && !view.links().isEmpty()
                 && view.protocol()
                         < AgentFeature.spokenByAll(
-                                nodes.brokers().values(), nodes.controllers().values())) {
+                                nodes.brokers().values(), broker.controllers(broker.view().image()))) {
             // Any commit raises the level, and an idle link makes none.
             Link link = view.links().get(0);
             broker.network().call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, Map.of()), TIMEOUT);
@@ -95,7 +95,7 @@ final class Versions implements Component {
         List<String> earlier = new ArrayList<>(AgentFeature.nodesBelow(
                 ProtocolVersion.LATEST,
                 nodes.brokers().values(),
-                nodes.controllers().values()));
+                broker.controllers(broker.view().image())));
         if (isEarlier(Address.peer(link.spec()))) {
             earlier.add("cluster " + link.spec().peerClusterId());
         }

@@ -1,5 +1,7 @@
 package io.twinlog.agent.controller;
 
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.raft.RaftClient;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.sync.Names;
@@ -36,6 +38,14 @@ public final class AgentFeature {
 
     public static void advertiseOnController(Map<String, VersionRange> features) {
         features.put(NAME, VersionRange.of(0, LATEST));
+    }
+
+    /** A controller stays registered after it has left the quorum, and Kafka 4.3 cannot unregister it. */
+    public static List<ControllerRegistration> voters(Collection<ControllerRegistration> registered, RaftClient<?> raft) {
+        return registered.stream()
+                .filter(node -> node.listeners().keySet().stream()
+                        .anyMatch(listener -> raft.voterNode(node.id(), ListenerName.normalised(listener)).isPresent()))
+                .toList();
     }
 
     /** Our record bypasses Kafka's own check, and a plain broker that is already registered would stay. */

@@ -142,7 +142,7 @@ final class LinkStore {
                 StateCodec.changes(
                         log.quorum().settings(LinkView.STATE),
                         ClosedListeners.OWNER,
-                        Map.of(ClosedListeners.KEY, closed.names().isEmpty() ? "" : Json.write(closed))),
+                        Map.of(ClosedListeners.KEY, closed.equals(ClosedListeners.NONE) ? "" : Json.write(closed))),
                 batch);
     }
 

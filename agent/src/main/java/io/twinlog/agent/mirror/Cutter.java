@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -173,11 +174,11 @@ final class Cutter {
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
+        Map<Long, Integer> decided = broker.service(ProducerNotes.class).commitsToComplete(link, leader.log());
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
             if (!keepsTransactions(link)) {
-                leader.abortBelow(
-                        Logs.lineage(leader.log()).startOfBand(link.state().localBand()));
+                leader.endBelow(Logs.lineage(leader.log()).startOfBand(link.state().localBand()), decided);
             }
         });
         if (!finished) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -200,10 +201,16 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     /** Aborts those transactions, in the local epoch. */
     void abortBelow(long offset) {
+        endBelow(offset, Map.of());
+    }
+
+    /** @param committedEpochs by producer ID, the epoch of a transaction to commit instead */
+    void endBelow(long offset, Map<Long, Integer> committedEpochs) {
         for (ProducerState producer : openBelow(offset)) {
             // The higher producer epoch fences whatever the transaction still sends.
             short producerEpoch = (short) Math.min(producer.producerEpoch() + 1, Short.MAX_VALUE);
-            var marker = new EndTransactionMarker(ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
+            boolean committed = committedEpochs.getOrDefault(producer.producerId(), -1) == producer.producerEpoch();
+            var marker = new EndTransactionMarker(committed ? ControlRecordType.COMMIT : ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
             append(
                     MemoryRecords.withEndTransactionMarker(
                             log().logEndOffset(),

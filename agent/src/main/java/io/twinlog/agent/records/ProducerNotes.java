@@ -1,5 +1,7 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.link.Change;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -62,9 +64,20 @@ public final class ProducerNotes {
                 && broker.view().protocol() >= ProtocolVersion.THIRD;
     }
 
+    private boolean leavesDeposed(Link link) {
+        return link.state().releasing()
+                && broker.view().protocol() >= ProtocolVersion.THIRD
+                && broker.attachmentNames(link.name()).contains(Change.LEAVES_DEPOSED);
+    }
+
+    /** Blocks. The commits that an old writer must complete before its link goes, as {@link #committedEpochs} gives them. */
+    public Map<Long, Integer> commitsToComplete(Link link, UnifiedLog log) {
+        return leavesDeposed(link) && TransactionParts.endsInTransaction(log) ? committedEpochs(link) : Map.of();
+    }
+
     /** Blocks until each coordinator that this broker leads has a note. The first note of a generation stands. */
     public synchronized void note(Link link) {
-        if (!applies(link)) {
+        if (!applies(link) && !leavesDeposed(link)) {
             return;
         }
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());

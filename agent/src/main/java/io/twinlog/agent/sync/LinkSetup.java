@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.agent.links.LinkGuards;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.AgentFeature;
@@ -55,6 +56,7 @@ final class LinkSetup {
             writer.topics().forEach(topic -> names.add(topic.name()));
         }
         LinkRules.checkOverlap(spec, seen.view().links(), names);
+        broker.service(LinkGuards.class).checkListenersOfPeer(spec);
         Catalog catalog = metadata.catalog(image, spec::coversTopic);
         LinkRules.checkSupported(catalog);
         Map<String, String> details = new TreeMap<>();
@@ -78,10 +80,10 @@ final class LinkSetup {
         return inspection;
     }
 
-    private static void checkEveryNode(MetadataImage image) {
+    private void checkEveryNode(MetadataImage image) {
         AgentFeature.checkEveryNode(
                 image.cluster().brokers().values(),
-                image.cluster().controllers().values());
+                broker.controllers(image));
     }
 
     /** @param altered the link as it is, if this is a change of it: its present topics are not in question */

@@ -1,5 +1,8 @@
 package org.apache.kafka.controller;
 
+import io.twinlog.agent.controller.AgentFeature;
+import org.apache.kafka.controller.Controller;
+import org.apache.kafka.controller.QuorumController;
 import io.twinlog.agent.broker.Private;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -184,6 +187,6 @@ public final class TwinlogQuorum {
     }
 
     public Collection<ControllerRegistration> controllers() {
-        return controller.clusterControl().controllerRegistrations().values();
+        return AgentFeature.voters(controller.clusterControl().controllerRegistrations().values(), raft);
     }
 }

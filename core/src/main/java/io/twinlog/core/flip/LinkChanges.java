@@ -2,6 +2,8 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Optional;
+import io.twinlog.core.link.SpecChanges;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -37,9 +39,7 @@ final class LinkChanges {
     CompletableFuture<Operator.LinkInfo> alter(Operator.AlterLink call, String orderedBy) {
         return readdress(site.named(call.link()), call.peerBootstrap(), orderedBy)
                 .thenCompose(link -> {
-                    boolean shared = call.peerWitness() != null
-                            || !Specs.altered(link.spec(), call).equals(link.spec());
-                    CompletableFuture<Done> altered = !shared
+                    CompletableFuture<Done> altered = !isShared(link, call)
                             ? completedFuture(Done.DONE)
                             : link.phase().mirrors()
                                     ? alterAsStandby(link, call, orderedBy)
@@ -48,12 +48,23 @@ final class LinkChanges {
                 });
     }
 
+    /** Whether it changes more than this cluster's addresses of the other. */
+    static boolean isShared(Link link, Operator.AlterLink call) {
+        return call.peerWitness() != null || !Specs.altered(link.spec(), call).equals(link.spec());
+    }
+
+    /** With an event that says what changed. */
+    private CompletableFuture<Link> commit(Transitions.Move move, String orderedBy) {
+        String summary = SpecChanges.summary(move.from().spec(), move.to().spec(), orderedBy);
+        return site.commit(move, Logbook.note(site, move.from(), "link-altered", summary));
+    }
+
     private CompletableFuture<Link> readdress(Link link, @Nullable List<String> peerBootstrap, String orderedBy) {
         if (peerBootstrap == null || peerBootstrap.equals(link.spec().peerBootstrap())) {
             return completedFuture(link);
         }
         return peers.reachPeer(Specs.withPeer(link.spec(), peerBootstrap))
-                .thenCompose(reached -> site.commit(Transitions.readdress(link, peerBootstrap, orderedBy)));
+                .thenCompose(reached -> commit(Transitions.readdress(link, peerBootstrap, orderedBy), orderedBy));
     }
 
     private CompletableFuture<Done> alterAsStandby(Link link, Operator.AlterLink call, String orderedBy) {
@@ -65,6 +76,16 @@ final class LinkChanges {
     }
 
     CompletableFuture<Done> alterAsWriter(Link link, Operator.AlterLink call, String orderedBy) {
+        Change change = wanted(link, call, orderedBy);
+        int revision = link.state().agreement().revision() + 1;
+        return check(link, change)
+                .thenCompose(fit -> isHarmless(link, change)
+                        ? commit(Transitions.tune(link, change.spec(), orderedBy), orderedBy).thenApply(stored -> Done.DONE)
+                        : change(link, change))
+                .thenCompose(done -> awaitCopy(link, revision));
+    }
+
+    static Change wanted(Link link, Operator.AlterLink call, String orderedBy) {
         if (link.phase() != Phase.WRITING || link.state().change() != null) {
             throw Words.notWriting(link);
         }
@@ -72,23 +93,26 @@ final class LinkChanges {
         String before = link.state().agreement().peerWitness();
         String peerWitness = Objects.requireNonNullElse(
                 call.peerWitness(), spec.witness().equals(link.spec().witness()) ? before : spec.witness());
-        boolean harmless = Specs.sameMembers(spec, link.spec())
-                && spec.witness().equals(link.spec().witness())
-                && peerWitness.equals(before);
-        CompletableFuture<?> stored = harmless
-                ? site.commit(Transitions.tune(link, spec, orderedBy))
-                : change(link, new Change(Change.Kind.ALTER, spec, peerWitness, orderedBy));
-        int revision = link.state().agreement().revision() + 1;
-        return stored.thenCompose(done -> awaitCopy(link, revision));
+        return new Change(Change.Kind.ALTER, spec, peerWitness, orderedBy);
     }
 
-    /** A change that a promise rests on: the standby is checked as for a new link, and disarmed while it is made. */
-    private CompletableFuture<Done> change(Link link, Change change) {
+    /** Whether no promise rests on what changes. */
+    private static boolean isHarmless(Link link, Change change) {
+        return Specs.sameMembers(change.spec(), link.spec())
+                && change.spec().witness().equals(link.spec().witness())
+                && change.peerWitness().equals(link.state().agreement().peerWitness());
+    }
+
+    /** Checks both clusters as for a new link, if the change needs that. */
+    CompletableFuture<Optional<LinkCreation.Fit>> check(Link link, Change change) {
+        if (isHarmless(link, change) && link.spec().followingListeners().containsAll(change.spec().followingListeners())) {
+            return completedFuture(Optional.empty());
+        }
         if (!change.spec().topics().equals(link.spec().topics())) {
             checkAllCut(link);
         }
         return pilots.contacts(link)
-                .require(link, "topics, groups and the witness change only while it does")
+                .require(link, "topics, groups, listeners and the witness change only while it does")
                 .thenCompose(news -> {
                     Link standby = news.link();
                     if (standby == null || !standby.phase().mirrors() || standby.generation() != link.generation()) {
@@ -103,13 +127,18 @@ final class LinkChanges {
                             change.peerWitness());
                     return LinkCreation.fit(site, peers, change.spec(), theirs);
                 })
-                .thenCompose(fit -> {
+                .thenApply(fit -> {
                     if (fit.writer().highestBand() > link.generation()) {
                         throw new Refusal("A topic that link '" + link.name() + "' would gain has been through more "
                                 + "flips than the link; give it a new link of its own.");
                     }
-                    return site.commit(Transitions.requestChange(link, change));
-                })
+                    return Optional.of(fit);
+                });
+    }
+
+    /** The standby is disarmed while it is made. */
+    private CompletableFuture<Done> change(Link link, Change change) {
+        return site.commit(Transitions.requestChange(link, change))
                 .thenCompose(requested ->
                         site.await(() -> !site.sees(link.spec().id(), state -> state.change() != null), Site.LONG))
                 .thenApply(ended -> {
@@ -144,6 +173,11 @@ final class LinkChanges {
                     if (failure != null && !call.vouchPeerDead()) {
                         throw Words.peerSilent(link, failure, "if it is gone for good, repeat with --vouch-peer-dead");
                     }
+                    if (failure == null && news.link() == null && mayHaveBeenReplaced(link) && !call.vouchPeerDead()) {
+                        throw new Refusal("The other cluster no longer has link '" + link.name()
+                                + "', and may have taken over first, so deleting it here could give two writers;"
+                                + " if no application writes these topics there, repeat with --vouch-peer-dead.");
+                    }
                     if (failure != null || news.link() == null) {
                         return deleteAlone(
                                 link,
@@ -157,6 +191,11 @@ final class LinkChanges {
                             : deleteAsWriter(link, orderedBy);
                 })
                 .thenCompose(deleted -> deleted);
+    }
+
+    /** A standby gives its link up only at the writer's request, after a failover, or on an operator's word. */
+    private static boolean mayHaveBeenReplaced(Link link) {
+        return link.state().inOffice() && link.state().change() == null;
     }
 
     private CompletableFuture<Done> deleteAlone(Link link, String orderedBy) {

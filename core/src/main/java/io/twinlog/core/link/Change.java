@@ -7,6 +7,9 @@ package io.twinlog.core.link;
  * @param peerWitness where the standby will reach the witness
  */
 public record Change(Kind kind, LinkSpec spec, String peerWitness, String orderedBy) {
+    /** The attachment of a link that is being deleted on an old writer, whose coordinators still know its last commits. */
+    public static final String LEAVES_DEPOSED = "leaves-deposed";
+
     public enum Kind {
         CREATE,
         ALTER,

@@ -75,7 +75,8 @@ class SecurityIT {
             "ReadHistory",
             "ListQuarantine",
             "ReadQuarantine",
-            "ListReads");
+            "ListReads",
+            "ReadNames");
     private static final List<String> OPERATING = List.of(
             "CreateLink",
             "AlterLink",
@@ -86,7 +87,9 @@ class SecurityIT {
             "AcceptDeletion",
             "PurgeQuarantine",
             "NoteReplay",
-            "NoteReplayRun");
+            "NoteReplayRun",
+            "PreviewAlter",
+            "NameClusters");
 
     private static Sandbox sandbox;
     private static Security security;

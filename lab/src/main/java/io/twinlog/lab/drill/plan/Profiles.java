@@ -1,5 +1,6 @@
 package io.twinlog.lab.drill.plan;
 
+import io.twinlog.client.SettingsFile;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.Spelling;
 import java.io.IOException;
@@ -65,7 +66,7 @@ public final class Profiles {
             return new Profiles(builtIn(name), seed).build();
         }
         try {
-            return parse(new String(Files.readAllBytes(Path.of(nameOrFile)), StandardCharsets.UTF_8), seed);
+            return parse(SettingsFile.text(Path.of(nameOrFile)), seed);
         } catch (IOException e) {
             throw new Refusal("'%s' is neither a readable file nor a profile; did you mean '%s'?"
                     .formatted(nameOrFile, Spelling.nearest(name, NAMES)));

@@ -1,0 +1,112 @@
+package io.twinlog.agent.links;
+
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Address;
+import io.twinlog.agent.broker.Broker;
+import org.apache.kafka.metadata.BrokerRegistration;
+import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.core.call.Done;
+import java.time.Duration;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.call.LinkChecks;
+import io.twinlog.core.link.LinkSpec;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.twinlog.core.Refusal;
+import java.util.Set;
+import io.twinlog.core.Spelling;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.common.TopicPartition;
+import java.util.TreeSet;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.agent.groups.LiveGroups;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** Answers this broker's part of the checks before a link is made or changed. */
+public final class LinkGuards implements Component {
+    private static final Duration RECENT = Duration.ofMinutes(10);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final Broker broker;
+
+    public LinkGuards(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(LinkChecks.FindUse.class, Access.NODE, (call, caller) -> findUse(call.now(), call.next()));
+        broker.calls().serve(LinkChecks.CheckListeners.class, Access.NODE, (call, caller) -> {
+            checkListeners(call.spec(), caller.context() == null ? "" : caller.context().listenerName.value());
+            return Done.DONE;
+        });
+    }
+
+    /** Blocks. Has the other cluster check its listeners, since only this one can show which of them it dials. */
+    public void checkListenersOfPeer(LinkSpec spec) {
+        try {
+            if (!spec.followingListeners().isEmpty()) {
+                broker.network().await(Address.peer(spec), new LinkChecks.CheckListeners(spec), TIMEOUT);
+            }
+        } catch (Unsupported earlierRelease) {
+            checkListeners(spec, "");
+        }
+    }
+
+    private void checkListeners(LinkSpec spec, String reachedOn) {
+        for (String wanted : spec.followingListeners()) {
+            String listener = ClosedListeners.normal(wanted);
+            String refused = "Listener " + listener + " of cluster " + broker.service(Naming.class).ownName() + " cannot follow the link, since ";
+            for (BrokerRegistration node : broker.view().image().cluster().brokers().values()) {
+                if (!node.listeners().containsKey(listener)) {
+                    throw new Refusal(refused + "broker " + node.id() + " has no such listener; did you mean "
+                            + Spelling.nearest(listener, node.listeners().keySet()) + "?");
+                }
+            }
+            if (listener.equals(broker.server().config().interBrokerListenerName().value())) {
+                throw new Refusal(refused + "its brokers replicate over it; give applications a listener of their own.");
+            }
+            if (listener.equals(reachedOn)) {
+                throw new Refusal(refused + "the other cluster reaches it there; use separate listeners for applications and for the link.");
+            }
+            for (Link other : broker.links()) {
+                if (!other.spec().id().equals(spec.id())
+                        && other.spec().followingListeners().stream().anyMatch(listener::equalsIgnoreCase)) {
+                    throw new Refusal(refused + "it follows link '" + other.name() + "'; give each link a listener of its own.");
+                }
+            }
+        }
+    }
+
+    private LinkChecks.Use findUse(LinkSpec now, LinkSpec next) {
+        Predicate<String> dropped = topic -> now.coversTopic(topic) && !next.coversTopic(topic);
+        Set<String> reasons = new TreeSet<>();
+        for (TopicImage topic : broker.view().image().topics().topicsByName().values()) {
+            if (dropped.test(topic.name())) {
+                topic.partitions().keySet().forEach(index -> writing(new TopicPartition(topic.name(), index))
+                        .ifPresent(reason -> reasons.add("topic " + topic.name() + " " + reason)));
+            }
+        }
+        LiveGroups.topicsByGroup(broker, now).forEach((group, topics) -> {
+            if (!next.coversGroup(group)) {
+                reasons.add("group " + group + " has members");
+            }
+            topics.stream().filter(dropped).forEach(topic -> reasons.add("topic " + topic + " is read by group " + group));
+        });
+        return new LinkChecks.Use(List.copyOf(reasons));
+    }
+
+    /** By the files' times, since producers choose the records' timestamps. */
+    private Optional<String> writing(TopicPartition name) {
+        var partition = broker.server().replicaManager().onlinePartition(name);
+        if (partition.isEmpty() || !partition.get().isLeader()) {
+            return Optional.empty();
+        }
+        UnifiedLog log = partition.get().localLogOrException();
+        if (log.activeProducers().stream().anyMatch(producer -> producer.currentTxnStartOffset() >= 0)) {
+            return Optional.of("has an open transaction");
+        }
+        long since = System.currentTimeMillis() - RECENT.toMillis();
+        return log.logSegments().stream().anyMatch(segment -> segment.size() > 0 && segment.lastModified() > since)
+                ? Optional.of("was written in the last " + RECENT.toMinutes() + " minutes")
+                : Optional.empty();
+    }
+}

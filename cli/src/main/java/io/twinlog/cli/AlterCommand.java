@@ -1,0 +1,152 @@
+package io.twinlog.cli;
+
+import io.twinlog.core.call.ClusterNames;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.call.LinkChecks;
+import io.twinlog.core.link.LinkSpec;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.Refusal;
+import java.util.stream.Stream;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.call.LinkChecks.Preview;
+import io.twinlog.core.call.Operator.AlterLink;
+import io.twinlog.core.call.Operator.LinkInfo;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "alter",
+        description = "Change a running link. A pattern flag replaces its list, and '' empties it.",
+        footer = {
+            "  twinlog link alter --bootstrap-server east-1:9092 --exclude-topics 'scratch.*' --dry-run",
+            "  twinlog link alter --bootstrap-server east-1:9092 --throttle 50MB"
+        })
+final class AlterCommand extends ClusterCommand {
+    private static final int NAMES = 8;
+
+    @Mixin
+    FilterOptions filters;
+
+    @Option(names = "--peer", paramLabel = "HOST:PORT,...", description = "Where this cluster reaches the other.")
+    @Nullable
+    Addresses peer;
+
+    @Option(names = "--witness", paramLabel = "URL", description = "Where this cluster reaches the witness.")
+    @Nullable
+    String witness;
+
+    @Option(
+            names = "--peer-witness",
+            paramLabel = "URL",
+            description = "Where the other cluster reaches the new witness, if not at --witness.")
+    @Nullable
+    String peerWitness;
+
+    @Option(
+            names = "--throttle",
+            paramLabel = "BYTES",
+            converter = Units.Bytes.class,
+            description = "The most that each broker copies a second while catching up; 0 for no limit.")
+    @Nullable
+    Long throttle;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "What prompts and reports call this cluster.")
+    @Nullable
+    String name;
+
+    @Option(names = "--peer-name", paramLabel = "NAME", description = "What they call the other cluster.")
+    @Nullable
+    String peerName;
+
+    @Option(names = "--dry-run", description = "Run every check, say what would change, and change nothing.")
+    boolean dryRun;
+
+    @Option(names = "--drop-in-use", description = "Drop topics or groups from the link although they are in use.")
+    boolean dropInUse;
+
+    @Override
+    protected void run(Remote cluster) {
+        LinkInfo before = cluster.ask(new Operator.DescribeLink(options.link()));
+        LinkSpec now = before.link().spec();
+        var naming = new ClusterNames.NameClusters(now.name(), name, peerName);
+        AlterLink alter = alteration(now);
+        Preview preview = preview(cluster, before, alter);
+        if (dryRun) {
+            ObjectNode json = Json.TEXT.valueToTree(preview);
+            output.result(json.put("dry_run", true), () -> text(now, preview));
+            failIf(!preview.inUse().isEmpty() && !dropInUse);
+            return;
+        }
+        if (!preview.inUse().isEmpty() && !dropInUse) {
+            throw new Refusal("Nothing was changed, since link '%s' would drop what is in use: %s.%s If that is meant, add --drop-in-use."
+                    .formatted(now.name(), Text.some(preview.inUse(), 3), commaHint(alter)));
+        }
+        LinkInfo info = cluster.order(alter);
+        if (name != null || peerName != null) {
+            cluster.name(naming);
+        }
+        output.result(LinkText.json(info, cluster), () -> LinkText.of(info, cluster));
+    }
+
+    private AlterLink alteration(LinkSpec now) {
+        return new AlterLink(
+                now.name(),
+                ifChanged(now.topics(), filters.topics(now.topics())),
+                ifChanged(now.groups(), filters.groups(now.groups())),
+                ifChanged(now.principals(), filters.principals(now.principals())),
+                ifChanged(now.followingListeners(), filters.followingListeners(now.followingListeners())),
+                peer == null ? null : peer.list(),
+                witness,
+                peerWitness == null ? witness : peerWitness,
+                throttle,
+                null);
+    }
+
+    /** An earlier release cannot say what is in use, so there all that is dropped counts. */
+    private Preview preview(Remote cluster, LinkInfo before, AlterLink alter) {
+        try {
+            return cluster.ask(new LinkChecks.PreviewAlter(alter));
+        } catch (Unsupported earlierRelease) {
+            if (dryRun) {
+                throw earlierRelease;
+            }
+            List<String> unknown = before.topics().stream()
+                    .filter(topic -> alter.topics() != null && !alter.topics().matches(topic.name()))
+                    .map(topic -> "topic " + topic.name() + " may be in use")
+                    .toList();
+            return new Preview(List.of(), List.of(), List.of(), unknown);
+        }
+    }
+
+    private static String commaHint(AlterLink alter) {
+        return Stream.of(alter.topics(), alter.groups())
+                        .filter(Objects::nonNull)
+                        .flatMap(filter -> filter.include().stream())
+                        .anyMatch(pattern -> pattern.contains(","))
+                ? " A comma does not separate patterns; repeat the flag, or write 'a|b'."
+                : "";
+    }
+
+    private String text(LinkSpec link, Preview preview) {
+        StringBuilder text = new StringBuilder("Dry run of link '%s': nothing was changed.\n".formatted(link.name()));
+        preview.changes().forEach(change -> text.append("  Would change ").append(change).append(".\n"));
+        if (!preview.addedTopics().isEmpty()) {
+            text.append("  Would add ").append(Text.some(preview.addedTopics(), NAMES)).append(".\n");
+        }
+        if (!preview.droppedTopics().isEmpty()) {
+            text.append("  Would drop ").append(Text.some(preview.droppedTopics(), NAMES)).append(".\n");
+        }
+        preview.inUse().stream().limit(NAMES).forEach(reason -> text.append("  IN USE: ").append(reason).append(".\n"));
+        text.append(Text.more(preview.inUse().size() - NAMES));
+        return text + (preview.inUse().isEmpty() || dropInUse ? "" : "It would be refused without --drop-in-use.");
+    }
+
+    private static <T> @Nullable T ifChanged(T now, T wanted) {
+        return wanted.equals(now) ? null : wanted;
+    }
+}

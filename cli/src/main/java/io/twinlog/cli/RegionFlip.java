@@ -1,0 +1,85 @@
+package io.twinlog.cli;
+
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.Futures;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.link.Link;
+import java.util.List;
+import io.twinlog.core.call.NoAnswer;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.report.FlipReport.Kind;
+
+/** One flip of all of a cluster's links. They flip side by side, and one that is refused holds up no other. */
+record RegionFlip(List<Outcome> outcomes) {
+    interface Flip {
+        FlipReport of(String link) throws InterruptedException;
+    }
+
+    /** With neither a report nor an error, the link needed no flip. */
+    record Outcome(String link, @Nullable FlipReport report, @Nullable String error) {}
+
+    static RegionFlip of(Remote cluster, Kind kind, Flip flip) {
+        List<Link> links = cluster.ask(new Operator.ListLinks()).links();
+        if (links.isEmpty()) {
+            throw new Refusal("This cluster has no link; make one with 'twinlog link create'.");
+        }
+        return new RegionFlip(Futures.await(Futures.all(links.stream()
+                .map(link -> CompletableFuture.supplyAsync(
+                        () -> attempt(cluster, kind, flip, link), work -> new Thread(work, link.name()).start()))
+                .toList())));
+    }
+
+    /** A link that this cluster writes is tried too: the command may be a repeat, or the cluster deposed without knowing. */
+    private static Outcome attempt(Remote cluster, Kind kind, Flip flip, Link link) {
+        try {
+            return new Outcome(link.name(), flip.of(link.name()), null);
+        } catch (Refusal e) {
+            boolean writesByRight = link.state().inOffice()
+                    && (kind != Kind.REJOIN || cluster.ask(new Operator.Status(link.name())).peerRole() != null);
+            return new Outcome(link.name(), null, writesByRight ? null : Futures.message(e));
+        } catch (NoAnswer | InterruptedException e) {
+            return new Outcome(link.name(), null, Futures.message(e));
+        }
+    }
+
+    boolean failed() {
+        return outcomes.stream().anyMatch(outcome -> outcome.error() != null);
+    }
+
+    ObjectNode json(Remote cluster) {
+        ObjectNode json = Json.TEXT.createObjectNode().put("cluster_name", cluster.name());
+        var links = json.putArray("links");
+        for (Outcome outcome : outcomes) {
+            FlipReport report = outcome.report();
+            if (report != null) {
+                links.add(FlipText.json(report));
+            } else if (outcome.error() != null) {
+                links.addObject().put("link", outcome.link()).put("error", outcome.error());
+            } else {
+                links.addObject().put("link", outcome.link()).put("unchanged", true);
+            }
+        }
+        return json;
+    }
+
+    /** Failures come last, where they stay on the screen. */
+    String text(Remote cluster) {
+        return outcomes.stream()
+                .sorted(Comparator.comparing(outcome -> outcome.error() != null))
+                .map(outcome -> {
+                    if (outcome.report() != null) {
+                        return FlipText.of(outcome.report(), cluster.subject()).stripTrailing();
+                    }
+                    return outcome.error() == null
+                            ? "%s goes on writing link '%s'.".formatted(cluster.subject(), outcome.link())
+                            : "FAILED for link '%s': %s".formatted(outcome.link(), outcome.error());
+                })
+                .collect(Collectors.joining("\n\n"));
+    }
+}
