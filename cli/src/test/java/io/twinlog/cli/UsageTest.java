@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.Charset;
 import io.twinlog.core.store.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,6 +32,7 @@ class UsageTest {
             swichover | did you mean 'switchover'?
             switchover --bootstrap-server a:1 --dryrun | did you mean '--dry-run'?
             switchover --bootstrap-server a:1 --timeout soon | 'soon' is not a time
+            failback --bootstrap-server a:1 | 'twinlog rejoin', then 'twinlog switchover'
             link | see 'twinlog link --help'
             sandbox up --dir d --brokers 0 | choose from 1 to 64
             """)
@@ -59,6 +61,25 @@ class UsageTest {
                 .contains("nothing listens at " + address, "check the address")
                 .hasLineCount(1);
         assertThat(Json.TEXT.readTree(run.out).get("error").asText()).isEqualTo(run.err.strip());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UTF-8 | security.protocol=SASL_PLAINTEXT | add sasl.jaas.config
+            UTF-8 | security.protocol=SASL_PLAINTEXT;sasl.mechanism=scram-sha-512 | write SCRAM-SHA-512
+            UTF-8 | security.protocol\u00A0=\u00A0SSL | no-break space
+            UTF-16LE | security.protocol=SSL | is UTF-16
+            UTF-16 | security.protocol=SSL | is UTF-16
+            ISO-8859-1 | ssl.key.password=\u00E9t\u00E9 | not UTF-8
+            """)
+    void unusableClientSettingsAreRefusedWithTheirCause(String charset, String lines, String cause, @TempDir Path dir)
+            throws IOException {
+        Path file = Files.writeString(dir.resolve("c.properties"), lines.replace(';', '\n'), Charset.forName(charset));
+
+        Run run = run("status", "--bootstrap-server", "127.0.0.1:1", "--command-config", file.toString());
+
+        assertThat(run.status).isEqualTo(1);
+        assertThat(run.err).contains(cause).hasLineCount(1);
     }
 
     @Test

@@ -64,7 +64,7 @@ class OperationsIT {
         var producer = begin(east, List.of(busy), "open=1");
         awaitMirrored(List.of(busy, idle));
 
-        east.twinlog("link", "alter", "--exclude-topics", "leaving.*");
+        east.twinlog("link", "alter", "--exclude-topics", "leaving.*", "--drop-in-use");
 
         west.write(busy, List.of("own=1"));
         assertThat(west.read(busy)).containsExactly("own=1");
