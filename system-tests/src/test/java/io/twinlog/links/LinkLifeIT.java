@@ -320,7 +320,7 @@ class LinkLifeIT {
     void aTopicMovesToALinkOfItsOwnAndFlipsAlone() throws Exception {
         assertThatThrownBy(() -> sandbox.createLink("solo", "east", "--topics", "fresh", "--groups", ""))
                 .hasMessageContaining("already covers fresh");
-        sandbox.twinlog("east", "link", "alter", "--exclude", "own.*", "--exclude", "fresh");
+        sandbox.twinlog("east", "link", "alter", "--exclude", "own.*", "--exclude", "fresh", "--drop-in-use");
         sandbox.createLink("solo", "east", "--topics", "fresh", "--groups", "");
         eventually(() -> assertThat(sandbox.twinlog("west", "status", "--link", "solo")
                         .get("promotable")
