@@ -23,14 +23,22 @@ public final class Confirmation {
         ask(() -> question);
     }
 
+    /** Whether {@link #ask} waits for an answer. */
+    boolean asks() {
+        // The launcher sets it, since Java cannot tell whether standard input alone is a terminal.
+        return !yes && Boolean.getBoolean("twinlog.keyboard");
+    }
+
     /** @param question worked out only if there is someone to ask */
     public void ask(Supplier<String> question) {
-        // The launcher sets it, since Java cannot tell whether standard input alone is a terminal.
-        if (yes || !Boolean.getBoolean("twinlog.keyboard")) {
-            return;
-        }
-        try {
+        if (asks()) {
             show(Text.printable(question.get()) + " [y/N] ");
+            awaitYes();
+        }
+    }
+
+    static void awaitYes() {
+        try {
             String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
             if (answer == null || !answer.strip().matches("(?i)y(es)?")) {
                 throw new Refusal("Nothing was changed; answer y, or add --yes, to go ahead.");

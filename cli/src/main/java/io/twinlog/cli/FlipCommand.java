@@ -30,6 +30,11 @@ abstract class FlipCommand extends ClusterCommand {
     @Option(names = "--all-links", description = "Every link for which this cluster needs it, at once.")
     boolean allLinks;
 
+    @Option(
+            names = "--await-yes",
+            description = "For scripts: start and connect now, and give the order when the line 'yes' comes on standard input.")
+    boolean awaitYes;
+
     abstract StartFlip order(@Nullable String link);
 
     /** @param cluster its name */
@@ -42,9 +47,14 @@ abstract class FlipCommand extends ClusterCommand {
         }
         long readyNanos = System.nanoTime();
         cluster.greet();
-        long startMs = Warmup.millisBefore(readyNanos);
-        long connectMs = (System.nanoTime() - readyNanos) / 1_000_000;
-        if (!dryRun) {
+        // What came before an answer is no part of the flip.
+        boolean waits = awaitYes || (!dryRun && confirmation.asks());
+        long startMs = waits ? 0 : Warmup.millisBefore(readyNanos);
+        long connectMs = waits ? 0 : (System.nanoTime() - readyNanos) / 1_000_000;
+        if (awaitYes) {
+            output.progress(situation(cluster) + "Ready; waiting for the line 'yes' on standard input.");
+            Confirmation.awaitYes();
+        } else if (!dryRun) {
             confirmation.ask(() -> situation(cluster) + question(cluster.name()));
         }
         if (allLinks) {

@@ -60,6 +60,10 @@ public final class Twinlog {
     private Twinlog() {}
 
     public static void main(String[] arguments) {
+        System.exit(execute(arguments));
+    }
+
+    static int execute(String... arguments) {
         // Reading the flags of every command would take longer than a switchover does.
         List<Class<?>> named = COMMANDS.stream()
                 .filter(type -> arguments.length > 0
@@ -68,9 +72,9 @@ public final class Twinlog {
         if (named.stream().anyMatch(ClusterCommand.class::isAssignableFrom)) {
             Warmup.start();
         }
-        System.exit(commandLine(named.isEmpty() ? COMMANDS : named)
+        return commandLine(named.isEmpty() ? COMMANDS : named)
                 .setOut(new StandardOutput())
-                .execute(arguments));
+                .execute(arguments);
     }
 
     public static CommandLine commandLine() {

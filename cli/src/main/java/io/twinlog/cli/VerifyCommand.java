@@ -1,5 +1,8 @@
 package io.twinlog.cli;
 
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.call.Operator;
+import io.twinlog.cli.verify.Share;
 import io.twinlog.cli.verify.Verdict;
 import io.twinlog.cli.verify.Verifier;
 import io.twinlog.core.Refusal;
@@ -18,6 +21,7 @@ import picocli.CommandLine.Option;
         description = "Compare the two clusters' logs byte for byte, also under traffic. Exits with 1 on a difference.",
         footer = {
             "  twinlog verify --bootstrap-server west-1:9092",
+            "  twinlog verify --bootstrap-server west-1:9092 --since 15m --share 1/8",
             "  twinlog verify --bootstrap-server west-1:9092 --peer-bootstrap-server east-1:9092 --topics 'orders.*'"
         })
 final class VerifyCommand extends ClusterCommand {
@@ -41,14 +45,34 @@ final class VerifyCommand extends ClusterCommand {
                     "How long a copy that is behind may stand still before that is a difference (${DEFAULT-VALUE}).")
     Duration wait;
 
+    @Option(names = "--since", paramLabel = "TIME", description = "Only from the first record with a timestamp this recent, such as 15m.")
+    @Nullable
+    Duration since;
+
+    @Option(
+            names = "--share",
+            paramLabel = "K/N",
+            defaultValue = "1/1",
+            converter = Share.Converter.class,
+            description = "Only the Kth of N shares of the partitions, so that N machines can do the whole.")
+    Share share;
+
     @Override
     protected void run(Remote cluster) throws InterruptedException {
         NameFilter chosen = new NameFilter(topics, List.of());
-        LinkSpec link = cluster.ask(new DescribeLink(options.link())).link().spec();
+        Operator.LinkInfo info = cluster.ask(new DescribeLink(options.link()));
+        LinkSpec link = info.link().spec();
         try (Remote peer = peerOptions.connect(link, options)) {
             Verdict verdict = new Verifier(cluster, peer, link.peerClusterId(), output::progress)
-                    .verify(topic -> link.coversTopic(topic) && chosen.matches(topic), wait);
-            if (verdict.partitions() == 0 && !chosen.equals(NameFilter.ALL)) {
+                    .verify(
+                            new Verifier.Scope(
+                                    topic -> link.coversTopic(topic) && chosen.matches(topic),
+                                    share,
+                                    since == null ? null : System.currentTimeMillis() - since.toMillis()),
+                            wait);
+            if (!chosen.equals(NameFilter.ALL)
+                    && verdict.partitions() == 0
+                    && info.topics().stream().noneMatch(topic -> chosen.matches(topic.name()))) {
                 throw new Refusal("No topic of link '%s' matches --topics; 'twinlog link describe' lists its topics."
                         .formatted(link.name()));
             }
@@ -57,7 +81,7 @@ final class VerifyCommand extends ClusterCommand {
         }
     }
 
-    private static String text(Verdict verdict) {
+    private String text(Verdict verdict) {
         String compared = "Compared %s (%s) in %s.\n"
                 .formatted(
                         Text.count(verdict.offsets(), "offset"),
@@ -72,7 +96,7 @@ final class VerifyCommand extends ClusterCommand {
         return compared
                 + compacted
                 + (verdict.identical()
-                        ? "The logs are the same."
+                        ? (since == null && share.of() == 1 ? "The logs are the same." : "That part of the logs is the same.")
                         : "The logs DIFFER in "
                                 + Text.count(verdict.differences().size(), "partition") + ":\n")
                 + Text.table(

@@ -1,5 +1,14 @@
 package io.twinlog.cli;
 
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.requests.DescribeClusterResponse;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.call.Store;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.MessageUtil;
 import io.twinlog.client.Dialer;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Envelope;
@@ -35,7 +44,7 @@ final class Warmup {
         done = CompletableFuture.allOf(
                 CompletableFuture.runAsync(Warmup::findLaunch, ownThread),
                 CompletableFuture.runAsync(Warmup::loadKafka, ownThread),
-                CompletableFuture.runAsync(Warmup::loadJackson, ownThread));
+                CompletableFuture.runAsync(Warmup::loadJackson, ownThread).thenRun(Warmup::loadLinks));
     }
 
     /** Comes before any other use of those libraries, since classes that initialize each other could deadlock. */
@@ -56,7 +65,13 @@ final class Warmup {
 
     private static void loadKafka() {
         Dialer.of(Map::of).channelBuilder().close();
-        new ApiVersionsRequest.Builder().build().data();
+        ApiVersionsRequest greeting = new ApiVersionsRequest.Builder().build();
+        greeting.serialize();
+        ApiVersionsResponseData versions = new ApiVersionsResponseData();
+        versions.apiKeys().add(new ApiVersionsResponseData.ApiVersion());
+        ApiVersionsResponse.parse(MessageUtil.toByteBufferAccessor(versions, greeting.version()), greeting.version());
+        new DescribeClusterRequest(new DescribeClusterRequestData(), (short) 1).serialize();
+        DescribeClusterResponse.parse(MessageUtil.toByteBufferAccessor(new DescribeClusterResponseData(), (short) 1), (short) 1);
     }
 
     private static void loadJackson() {
@@ -64,5 +79,10 @@ final class Warmup {
         Packet.write(Envelope.of(call, Duration.ZERO, null));
         Reply reply = Packet.read(Packet.write(Reply.of(new Progress("", 0, "", null))), Reply.class);
         reply.open(call);
+    }
+
+    /** A flip first reads the links. */
+    private static void loadLinks() {
+        Json.prepare(Json.BINARY, Store.Links.class);
     }
 }

@@ -56,6 +56,13 @@ final class Comparison {
         return difference;
     }
 
+    /** Leaves out what lies below, unless it has begun. */
+    void startAt(long offset) {
+        if (end < 0) {
+            position = offset;
+        }
+    }
+
     /** Takes the offsets that each copy holds now. */
     void bound(Range here, Range there) {
         long start = Math.max(here.start(), there.start());

@@ -101,15 +101,20 @@ final class Side {
         return compacted;
     }
 
+    /** @param recent the first offset with a timestamp in the window, or else the end */
+    record Held(Comparison.Range range, long recent) {}
+
     /** The offsets that one leader holds. Partitions that it cannot serve now are left out. */
-    Map<TopicPartition, Comparison.Range> ranges(Endpoint leader, List<Comparison> wanted) {
+    Map<TopicPartition, Held> ranges(Endpoint leader, List<Comparison> wanted, @Nullable Long sinceMs) {
         Map<TopicPartition, Long> starts = offsets(leader, wanted, ListOffsetsRequest.EARLIEST_TIMESTAMP);
         Map<TopicPartition, Long> ends = offsets(leader, wanted, ListOffsetsRequest.LATEST_TIMESTAMP);
-        Map<TopicPartition, Comparison.Range> ranges = new HashMap<>();
+        Map<TopicPartition, Long> recents = sinceMs == null ? starts : offsets(leader, wanted, Math.max(0, sinceMs));
+        Map<TopicPartition, Held> ranges = new HashMap<>();
         starts.forEach((partition, start) -> {
             Long end = ends.get(partition);
-            if (end != null) {
-                ranges.put(partition, new Comparison.Range(start, end));
+            Long recent = recents.get(partition);
+            if (end != null && recent != null) {
+                ranges.put(partition, new Held(new Comparison.Range(start, end), recent < 0 ? end : recent));
             }
         });
         return ranges;

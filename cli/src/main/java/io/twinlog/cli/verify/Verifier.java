@@ -1,5 +1,6 @@
 package io.twinlog.cli.verify;
 
+import org.jspecify.annotations.Nullable;
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
@@ -31,10 +32,15 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  * go, and try again with what is left, since leaders move and one copy is usually a little behind.
  */
 public final class Verifier {
-    private static final int THREADS = 16;
+    /** Each has a fetch under way on both clusters, and needs room for the answers. */
+    private static final int THREADS = (int) Math.max(4, Math.min(64, Runtime.getRuntime().maxMemory() / (64 << 20)));
+
     private static final int MOST_PARTITIONS_A_REQUEST = 500;
     private static final Duration ROUND_PAUSE = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+    /** @param sinceMs where to start by the records' timestamps; null for the whole logs */
+    public record Scope(Predicate<String> topics, Share share, @Nullable Long sinceMs) {}
 
     private record Leaders(Endpoint here, Endpoint there) {}
 
@@ -52,19 +58,20 @@ public final class Verifier {
     }
 
     /** @param patience how long to wait with no progress, before what one copy lacks counts as a difference */
-    public Verdict verify(Predicate<String> topics, Duration patience) throws InterruptedException {
+    public Verdict verify(Scope scope, Duration patience) throws InterruptedException {
         ExecutorService pool = Executors.newFixedThreadPool(THREADS);
+        ExecutorService farSide = Executors.newFixedThreadPool(THREADS);
         ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
         try {
             Side here = here();
             Side there = there();
-            plan(here, there, topics);
+            plan(here, there, scope);
             ticker.scheduleAtFixedRate(
                     this::tell, PROGRESS_INTERVAL.toMillis(), PROGRESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             long progressNanos = System.nanoTime();
             while (true) {
                 long before = sum(one -> one.offsets);
-                round(here, there, pool);
+                round(new Reading(here, there, scope.sinceMs(), farSide), pool);
                 progressNanos = sum(one -> one.offsets) > before ? System.nanoTime() : progressNanos;
                 if (open().isEmpty() || System.nanoTime() - progressNanos > patience.toNanos()) {
                     open().forEach(Comparison::giveUp);
@@ -76,6 +83,7 @@ public final class Verifier {
             }
         } finally {
             pool.shutdownNow();
+            farSide.shutdownNow();
             ticker.shutdownNow();
         }
     }
@@ -99,16 +107,20 @@ public final class Verifier {
         return there;
     }
 
-    private void plan(Side here, Side there, Predicate<String> topics) {
+    private void plan(Side here, Side there, Scope scope) {
+        Predicate<String> topics = scope.topics();
         Set<String> compacted = new HashSet<>(here.compacted(topics));
         compacted.addAll(there.compacted(topics));
         Stream.concat(here.partitions(topics), there.partitions(topics))
                 .distinct()
+                .filter(scope.share()::has)
                 .sorted(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition))
                 .forEach(partition -> all.add(new Comparison(partition, compacted.contains(partition.topic()))));
     }
 
-    private void round(Side here, Side there, ExecutorService pool) {
+    private void round(Reading reading, ExecutorService pool) {
+        Side here = reading.here();
+        Side there = reading.there();
         Map<Leaders, List<Comparison>> groups = new HashMap<>();
         for (Comparison one : open()) {
             Endpoint ours = here.leader(one.partition);
@@ -126,60 +138,15 @@ public final class Verifier {
             }
         }
         List<CompletableFuture<Void>> work = new ArrayList<>();
-        int shares = Math.max(1, THREADS / Math.max(1, groups.size()));
+        int shares = THREADS / Math.max(1, groups.size()) + 1;
         groups.forEach((leaders, group) -> {
             int size = Math.min(MOST_PARTITIONS_A_REQUEST, (group.size() + shares - 1) / shares);
             for (int from = 0; from < group.size(); from += size) {
                 List<Comparison> part = group.subList(from, Math.min(from + size, group.size()));
-                work.add(CompletableFuture.runAsync(() -> read(here, there, leaders, part), pool));
+                work.add(CompletableFuture.runAsync(() -> reading.read(leaders.here(), leaders.there(), part), pool));
             }
         });
         Futures.await(Futures.all(work));
-    }
-
-    private static void read(Side here, Side there, Leaders leaders, List<Comparison> group) {
-        try {
-            var ours = here.ranges(leaders.here(), group);
-            var theirs = there.ranges(leaders.there(), group);
-            List<Comparison> reading = new ArrayList<>();
-            for (Comparison one : group) {
-                Comparison.Range ourRange = ours.get(one.partition);
-                Comparison.Range theirRange = theirs.get(one.partition);
-                if (ourRange != null && theirRange != null) {
-                    one.bound(ourRange, theirRange);
-                    reading.add(one);
-                }
-            }
-            for (boolean moved = true; moved; ) {
-                reading.removeIf(one -> !one.wantsRecords());
-                moved = !reading.isEmpty()
-                        && compare(reading, here.fetch(leaders.here(), reading), there.fetch(leaders.there(), reading));
-            }
-        } catch (NoAnswer e) {
-            group.forEach(one -> one.blocked("it could not be read: " + e.getMessage()));
-        }
-    }
-
-    /** One that only one copy could serve waits for the next round, or it could use up every fetch. */
-    private static boolean compare(
-            List<Comparison> reading,
-            Map<TopicPartition, MemoryRecords> ours,
-            Map<TopicPartition, MemoryRecords> theirs) {
-        boolean moved = false;
-        for (Comparison one : List.copyOf(reading)) {
-            MemoryRecords here = ours.getOrDefault(one.partition, MemoryRecords.EMPTY);
-            MemoryRecords there = theirs.getOrDefault(one.partition, MemoryRecords.EMPTY);
-            try {
-                if (one.compare(here, there)) {
-                    moved = true;
-                } else if (!moved && (here.sizeInBytes() > 0 || there.sizeInBytes() > 0)) {
-                    moved = reading.remove(one);
-                }
-            } catch (KafkaException e) {
-                one.differ(one.position(), "a batch cannot be read: " + e.getMessage());
-            }
-        }
-        return moved;
     }
 
     private List<Comparison> open() {
