@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.io.BufferedReader;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -122,6 +124,14 @@ class GuardsIT {
         assertThat(new String(terminal.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
                 .contains("dublin is the standby; the other cluster is london", "make dublin the writer? [y/N]", "Nothing was changed");
         assertThat(roles(WEST)).containsEntry("main", "standby");
+
+        Process script = new ProcessBuilder("sh", "-c", command.replace("switchover", "switchover --dry-run --await-yes")).start();
+        BufferedReader lines = script.inputReader();
+        assertThat(lines.lines().filter(line -> line.startsWith("Ready;")).findFirst()).isPresent();
+        assertThat(script.waitFor(1, TimeUnit.SECONDS)).isFalse();
+        script.getOutputStream().write("yes\n".getBytes(StandardCharsets.UTF_8));
+        script.getOutputStream().flush();
+        assertThat(lines.lines().toList()).anyMatch(line -> line.contains("Cluster dublin would be the writer"));
     }
 
     @Test

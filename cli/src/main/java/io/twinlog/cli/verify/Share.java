@@ -1,5 +1,6 @@
 package io.twinlog.cli.verify;
 
+import picocli.CommandLine.ITypeConverter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
