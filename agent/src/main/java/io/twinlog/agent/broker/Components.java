@@ -31,6 +31,7 @@ final class Components {
         // Following clients, the fence and producers.
         all.add(new Following(broker));
         all.add(new Fence(broker));
+        all.add(new io.twinlog.agent.fence.LeasePassing(broker));
         all.add(new SequenceGaps(broker));
         all.add(new LateRetries(broker.threads().loop("late-retries")));
         all.add(new Handover(broker));
@@ -51,6 +52,7 @@ final class Components {
         // Topic sync, upgrades and status.
         all.add(new Naming(broker));
         all.add(new LinkGuards(broker));
+        all.add(new io.twinlog.agent.permissions.Permissions(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
         all.add(new StatusService(broker));
