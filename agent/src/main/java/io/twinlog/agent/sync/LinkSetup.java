@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.links.LinkGuards;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
@@ -73,7 +74,7 @@ final class LinkSetup {
                 .map(topic -> new LocalCluster.Topic(topic.name(), topic.id(), topic.partitions()))
                 .toList();
         Steps.Inspection inspection =
-                new Steps.Inspection(broker.clusterId(), highestBand(image, spec), topics, details);
+                new Steps.Inspection(broker.clusterId(), highestBand(seen.view(), spec), topics, details);
         if (writer != null) {
             checkAgainst(writer, inspection, seen.view().link(spec.name()));
         }
@@ -110,10 +111,12 @@ final class LinkSetup {
                         .toList());
     }
 
-    private static int highestBand(MetadataImage image, LinkSpec spec) {
-        return image.topics().topicsByName().values().stream()
-                .filter(topic ->
-                        spec.coversTopic(topic.name()) || topic.name().equals(Shadow.TRANSACTIONS.sourceTopic()))
+    /** A new link starts above the transaction log too. One that exists shares that log with links that flip more often. */
+    private static int highestBand(LinkView view, LinkSpec spec) {
+        boolean isNew = view.link(spec.name()) == null;
+        return view.image().topics().topicsByName().values().stream()
+                .filter(topic -> spec.coversTopic(topic.name())
+                        || (isNew && topic.name().equals(Shadow.TRANSACTIONS.sourceTopic())))
                 .flatMap(topic -> topic.partitions().values().stream())
                 .mapToInt(partition -> EpochBands.bandOf(partition.leaderEpoch))
                 .max()

@@ -1,5 +1,10 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.Base64;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -23,6 +28,8 @@ final class JsonLines implements AutoCloseable {
     private static final int TASK_BYTES = 256 << 10;
     private static final int THREADS = Math.min(16, Runtime.getRuntime().availableProcessors());
     private static final ObjectWriter LINE = Json.TEXT
+            .copy()
+            .registerModule(new SimpleModule().addSerializer(byte[].class, new QuickBase64()))
             .writerFor(LostRecord.class)
             .withRootValueSeparator("\n")
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
@@ -32,6 +39,15 @@ final class JsonLines implements AutoCloseable {
     private final Deque<CompletableFuture<ByteArrayOutputStream>> underWay = new ArrayDeque<>();
     private List<Consumer<Consumer<LostRecord>>> task = new ArrayList<>();
     private int taskBytes;
+
+    /** The JDK's encoder uses vector instructions, and Jackson's does not. */
+    private static final class QuickBase64 extends JsonSerializer<byte[]> {
+        @Override
+        public void serialize(byte[] bytes, JsonGenerator json, SerializerProvider unused) throws IOException {
+            byte[] text = Base64.getEncoder().encode(bytes);
+            json.writeRawUTF8String(text, 0, text.length);
+        }
+    }
 
     JsonLines(Output output) {
         this.output = output;

@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.concurrent.Semaphore;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Quarantined;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class RangeReader {
     private static final int KEPT_BYTES = 4 << 20;
 
+    /** Ranges are read side by side, and so are a range's pieces, but a broker allows one reader only 32 calls. */
+    private static final Semaphore FETCHES = new Semaphore(24, true);
+
     private final Saved saved;
     private final LongFunction<byte[]> pieces;
     private final Map<Long, String> names;
@@ -49,8 +53,14 @@ final class RangeReader {
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
     static RangeReader of(Remote cluster, Saved saved, Map<Long, String> names) {
-        LongFunction<byte[]> fetch = piece -> cluster.ask(new Quarantined.ReadQuarantine(saved.storePartition(), piece))
-                .batches();
+        LongFunction<byte[]> fetch = piece -> {
+            FETCHES.acquireUninterruptibly();
+            try {
+                return cluster.ask(new Quarantined.ReadQuarantine(saved.storePartition(), piece)).batches();
+            } finally {
+                FETCHES.release();
+            }
+        };
         if (!isSmall(saved)) {
             return new RangeReader(saved, fetch, names);
         }
