@@ -1,5 +1,8 @@
 package io.twinlog.cli;
 
+import io.twinlog.client.Carrier;
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.call.Envelope;
 import java.util.concurrent.atomic.AtomicReference;
 import io.twinlog.core.call.ClusterNames;
 import java.util.function.Consumer;
@@ -59,6 +62,11 @@ public final class Remote implements AutoCloseable {
     /** Sends a call that changes nothing. */
     public <R> R ask(Call<R> call) {
         return reach(() -> client.call(call, QUESTION_LIMIT), ASK_AGAIN);
+    }
+
+    /** Sends a call that changes nothing to one broker, and tries no other. */
+    public <R> R askBroker(Endpoint broker, Call<R> call) {
+        return Carrier.send(connections, broker, Envelope.of(call, QUESTION_LIMIT, null)).open(call);
     }
 
     /** Sends a call that changes something, once. */

@@ -162,7 +162,9 @@ class ReconciliationIT {
                         + one.path("records"))
                 .containsExactly("crossed 1 2", "stale 1 2", "torn 1 2", "unmarked 1 2");
         assertThat(lost.path("groups")).hasToString("{\"auditor\":2}");
-        assertThat(lost.path("window").path("failover_ms").asLong()).isGreaterThan(cutAtMs);
+        JsonNode window = lost.path("window");
+        assertThat(window.path("kept_until_ms").asLong()).isBetween(cutAtMs - LIMIT.toMillis(), cutAtMs);
+        assertThat(window.path("lost_until_ms").asLong()).isGreaterThan(window.path("last_timestamp_ms").asLong());
     }
 
     @Test

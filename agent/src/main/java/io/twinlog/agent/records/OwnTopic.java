@@ -1,5 +1,10 @@
 package io.twinlog.agent.records;
 
+import java.util.HashMap;
+import org.apache.kafka.image.MetadataImage;
+import java.util.Optional;
+import org.apache.kafka.image.TopicImage;
+import io.twinlog.client.Endpoint;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.core.call.Address;
@@ -41,6 +46,19 @@ final class OwnTopic {
 
     boolean exists() {
         return broker.view().image().topics().getTopic(name) != null;
+    }
+
+    /** The address of each partition's leader, on a listener. */
+    Map<Integer, String> leaders(String listener) {
+        MetadataImage image = broker.view().image();
+        TopicImage topic = image.topics().getTopic(name);
+        Map<Integer, String> leaders = new HashMap<>();
+        if (topic != null) {
+            topic.partitions().forEach((index, partition) -> Optional.ofNullable(image.cluster().broker(partition.leader))
+                    .flatMap(leader -> leader.node(listener))
+                    .ifPresent(node -> leaders.put(index, Endpoint.of(node).toString())));
+        }
+        return leaders;
     }
 
     void createIfMissing() {

@@ -1,5 +1,7 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.call.Address;
+import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -74,6 +76,7 @@ final class QuarantineStore implements Quarantine {
                 Access.READ,
                 (call, caller) -> new Listing(
                         all(saved -> call.link() == null || saved.link().equals(call.link()))));
+        calls.serve(Quarantined.LocatePieces.class, Access.READ, (call, caller) -> locate(caller));
         calls.serve(Quarantined.ReadQuarantine.class, Access.READ, this::read);
         calls.serve(
                 Quarantined.ListReads.class,
@@ -183,6 +186,11 @@ final class QuarantineStore implements Quarantine {
         return ranges.values().stream().filter(wanted).toList();
     }
 
+    private Quarantined.PieceLeaders locate(Caller caller) {
+        RequestContext context = caller.context();
+        return new Quarantined.PieceLeaders(context == null ? Map.of() : pieces.leaders(context.listenerName.value()));
+    }
+
     private Piece read(Quarantined.ReadQuarantine call, Caller caller) {
         Record record = stored(call.storePartition(), call.piece())
                 .orElseThrow(() -> new Refusal("That part of the quarantine has been purged; list it again."));
@@ -200,11 +208,14 @@ final class QuarantineStore implements Quarantine {
     }
 
     private Optional<Record> stored(int partition, long offset) {
-        LogCalls.LogBytes read = OwnTopic.retrying(() -> broker.network()
-                .await(
-                        LogCalls.leaderOf(broker, pieces.name(), partition),
-                        new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0, true),
-                        LogCalls.TIMEOUT));
+        var call = new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0, true);
+        LogCalls.LogBytes read = OwnTopic.retrying(() -> {
+            Address leader = LogCalls.leaderOf(broker, pieces.name(), partition);
+            // A call to itself would encode and decode the piece twice more.
+            return leader.equals(new Address.Broker(broker.brokerId()))
+                    ? Futures.await(broker.calls().runOwn(call, new Caller("Broker:" + broker.brokerId(), null)).exceptionallyCompose(moved -> broker.network().call(leader, call, LogCalls.TIMEOUT)))
+                    : broker.network().await(leader, call, LogCalls.TIMEOUT);
+        });
         return Utils.toList(MemoryRecords.readableRecords(ByteBuffer.wrap(read.batches()))
                         .records())
                 .stream()

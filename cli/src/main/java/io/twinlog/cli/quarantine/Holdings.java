@@ -26,6 +26,7 @@ final class Holdings {
     private @Nullable List<Saved> ranges;
     private Quarantined.@Nullable AllReads notes;
     private @Nullable List<Event> events;
+    private @Nullable Pieces pieces;
     private @Nullable Map<Long, String> names;
 
     /** @param link null for every link */
@@ -82,8 +83,15 @@ final class Holdings {
         return names;
     }
 
+    private synchronized Pieces pieces() {
+        if (pieces == null) {
+            pieces = new Pieces(cluster);
+        }
+        return pieces;
+    }
+
     RangeReader reader(Saved saved) {
-        return RangeReader.of(cluster, saved, names());
+        return RangeReader.of(pieces(), saved, names());
     }
 
     void each(List<Saved> some, Output output, Consumer<RangeReader> action) {

@@ -39,11 +39,13 @@ record LossReport(
      * Each is in milliseconds since 1970, or null if it is not known.
      *
      * @param keptUntilMs all that was acknowledged before then has survived, by the new writer's clock
+     * @param lostUntilMs the old writer acknowledged nothing after then, by the same clock
      * @param failoverMs when the new writer opened, by its clock
      * @param firstTimestampMs the earliest among the records that are gone, by their producers' clocks
      */
     record Window(
             @Nullable Long keptUntilMs,
+            @Nullable Long lostUntilMs,
             @Nullable Long failoverMs,
             @Nullable Long firstTimestampMs,
             @Nullable Long lastTimestampMs) {}
@@ -56,8 +58,8 @@ record LossReport(
                 reason -> text.append("NOT FULLY KNOWN: ").append(reason).append(".\n"));
         text.append("The failover of link '%s' to generation %d left %s%s gone.\n"
                 .formatted(link, generation, complete ? "" : "at least ", Text.count(records, "record")));
-        text.append("  Window: all was kept until %s; the new writer opened at %s.\n"
-                .formatted(time(window.keptUntilMs()), time(window.failoverMs())));
+        text.append("  They were acknowledged between %s and %s. The new writer opened at %s.\n"
+                .formatted(time(window.keptUntilMs()), time(window.lostUntilMs()), time(window.failoverMs())));
         if (window.firstTimestampMs() != null) {
             text.append("  Their timestamps: %s to %s.\n"
                     .formatted(time(window.firstTimestampMs()), time(window.lastTimestampMs())));

@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.report.LossWindow;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.report.Event;
@@ -91,6 +92,7 @@ final class LossTally {
     LossReport report() {
         Event event = failover.event();
         FlipReport flip = event == null ? null : event.report();
+        LossWindow window = flip == null ? null : flip.lossWindow();
         boolean timed = timestamps.getCount() > 0;
         return new LossReport(
                 failover.link(),
@@ -98,7 +100,8 @@ final class LossTally {
                 failover.unknown().isEmpty(),
                 failover.unknown(),
                 new LossReport.Window(
-                        null,
+                        window == null ? null : window.fromMs(),
+                        window == null ? null : window.untilMs(),
                         event == null ? null : event.timeMs(),
                         timed ? timestamps.getMin() : null,
                         timed ? timestamps.getMax() : null),

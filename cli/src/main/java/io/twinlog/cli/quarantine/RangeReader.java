@@ -27,10 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one saved range, a piece at a time. The earlier parts of its transactions come first. */
 final class RangeReader {
-    private static final int KEPT_BYTES = 4 << 20;
-
-    /** Ranges are read side by side, and so are a range's pieces, but a broker allows one reader only 32 calls. */
-    private static final Semaphore FETCHES = new Semaphore(24, true);
+    /** Several ranges are read ahead, and each may keep this much. */
+    private static final long KEPT_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
     private final Saved saved;
     private final LongFunction<byte[]> pieces;
@@ -52,15 +50,8 @@ final class RangeReader {
     }
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
-    static RangeReader of(Remote cluster, Saved saved, Map<Long, String> names) {
-        LongFunction<byte[]> fetch = piece -> {
-            FETCHES.acquireUninterruptibly();
-            try {
-                return cluster.ask(new Quarantined.ReadQuarantine(saved.storePartition(), piece)).batches();
-            } finally {
-                FETCHES.release();
-            }
-        };
+    static RangeReader of(Pieces source, Saved saved, Map<Long, String> names) {
+        LongFunction<byte[]> fetch = piece -> source.fetch(saved.storePartition(), piece);
         if (!isSmall(saved)) {
             return new RangeReader(saved, fetch, names);
         }

@@ -98,6 +98,11 @@ public interface Quarantined {
     /** Needs READ on the topic that the records came from. */
     record ReadQuarantine(int storePartition, long piece) implements Call<Piece> {}
 
+    record LocatePieces() implements Call<PieceLeaders> {}
+
+    /** @param leaders by partition of the quarantine topic, its leader's address on the caller's listener */
+    record PieceLeaders(Map<Integer, String> leaders) {}
+
     /** Whole batches, as they were in the log. */
     record Piece(String savedId, String topic, byte[] batches) {}
 

@@ -76,7 +76,8 @@ class SecurityIT {
             "ListQuarantine",
             "ReadQuarantine",
             "ListReads",
-            "ReadNames");
+            "ReadNames",
+            "LocatePieces");
     private static final List<String> OPERATING = List.of(
             "CreateLink",
             "AlterLink",

@@ -1,0 +1,54 @@
+package io.twinlog.cli.quarantine;
+
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Quarantined;
+import io.twinlog.cli.Remote;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.call.Quarantined.ReadQuarantine;
+
+/** Fetches a quarantine's pieces from the brokers that hold them. Any other broker would serve them too, but second-hand. */
+final class Pieces {
+    /** A broker allows one reader 32 calls. */
+    private static final int CALLS_A_BROKER = 24;
+
+    private final Remote cluster;
+    private final Map<Integer, String> leaders = new ConcurrentHashMap<>();
+    private final Map<String, Semaphore> calls = new ConcurrentHashMap<>();
+
+    Pieces(Remote cluster) {
+        this.cluster = cluster;
+        try {
+            leaders.putAll(cluster.ask(new Quarantined.LocatePieces()).leaders());
+        } catch (Unsupported earlierRelease) {
+            leaders.clear();
+        }
+    }
+
+    byte[] fetch(int storePartition, long piece) {
+        ReadQuarantine read = new ReadQuarantine(storePartition, piece);
+        String leader = leaders.get(storePartition);
+        if (leader != null) {
+            try {
+                return inTurn(leader, () -> cluster.askBroker(Endpoint.parse(leader), read));
+            } catch (NoAnswer e) {
+                leaders.values().removeIf(leader::equals);
+            }
+        }
+        return inTurn("", () -> cluster.ask(read));
+    }
+
+    private byte[] inTurn(String broker, Supplier<Quarantined.Piece> call) {
+        Semaphore turns = calls.computeIfAbsent(broker, first -> new Semaphore(CALLS_A_BROKER, true));
+        turns.acquireUninterruptibly();
+        try {
+            return call.get().batches();
+        } finally {
+            turns.release();
+        }
+    }
+}
