@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -45,7 +46,12 @@ final class Reader implements AutoCloseable {
     }
 
     void poll() {
+        poll(name -> {});
+    }
+
+    void poll(Consumer<String> onTransfer) {
         for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(50))) {
+            onTransfer.accept(record.key());
             legs.merge(record.key(), 1, Integer::sum);
             ends.put(new TopicPartition(record.topic(), record.partition()), record.offset() + 1);
         }

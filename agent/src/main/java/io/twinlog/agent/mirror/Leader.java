@@ -207,8 +207,8 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
     /** @param committedEpochs by producer ID, the epoch of a transaction to commit instead */
     void endBelow(long offset, Map<Long, Integer> committedEpochs) {
         for (ProducerState producer : openBelow(offset)) {
-            // The higher producer epoch fences whatever the transaction still sends.
-            short producerEpoch = (short) Math.min(producer.producerEpoch() + 1, Short.MAX_VALUE);
+            // Its coordinator refuses what it still sends, and some clients cannot take a new epoch after their abort.
+            short producerEpoch = (short) producer.producerEpoch();
             boolean committed = committedEpochs.getOrDefault(producer.producerId(), -1) == producer.producerEpoch();
             var marker = new EndTransactionMarker(committed ? ControlRecordType.COMMIT : ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
             append(
@@ -248,10 +248,14 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
                 .map(Replica::stateSnapshot);
     }
 
+    List<Integer> followers() {
+        return List.copyOf(Internals.followers(partition).keySet());
+    }
+
     /** The followers that have not shown that they hold a prefix of this log. */
     List<Integer> absentFollowers() {
         Set<Integer> inSync = partition.partitionState().isr();
-        return Internals.followers(partition).keySet().stream()
+        return followers().stream()
                 .filter(follower -> !inSync.contains(follower))
                 .toList();
     }

@@ -14,6 +14,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -86,6 +89,9 @@ public final class JavaApplication {
                 }
                 producer.commitTransaction();
                 say("committed", number);
+            } catch (ProducerFencedException | OutOfOrderSequenceException | AuthorizationException fatal) {
+                // As the loop in KafkaProducer's own documentation takes them.
+                throw fatal;
             } catch (KafkaException failure) {
                 producer.abortTransaction();
                 say("aborted", number, failure);

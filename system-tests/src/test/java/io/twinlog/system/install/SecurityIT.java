@@ -86,6 +86,7 @@ class SecurityIT {
             "StartFlip",
             "ContinueAlone",
             "AcceptDeletion",
+            "AcceptRestore",
             "PurgeQuarantine",
             "NoteReplay",
             "NoteReplayRun",
