@@ -61,6 +61,7 @@ class RunbooksIT {
             }
             switchover();
             failoverAndFailback();
+            cutLine();
             lostWitness();
         }
         assertThat(notYetRun).isEmpty();
@@ -90,7 +91,25 @@ class RunbooksIT {
         sandbox.start(EAST);
         run("Failback");
         assertThat(Files.readAllLines(dir.resolve("lost.jsonl"))).hasSize(5);
-        assertThat(write(EAST, 1)).isEqualTo(102);
+        assertThat(sandbox.twinlog(WEST, "lost").path("replayed").asInt()).isEqualTo(5);
+        // After the five that were replayed, and their commit marker.
+        assertThat(write(EAST, 1)).isEqualTo(108);
+    }
+
+    private void cutLine() throws Exception {
+        sandbox.twinlog(WEST, "verify");
+        awaitReady(WEST);
+        sandbox.cut(EAST, WEST);
+        sandbox.cut(WEST, EAST);
+        assertThat(sandbox.run(WEST, "failover").stderr()).contains("--depose-live-writer");
+        assertThat(write(EAST, 1)).isEqualTo(109);
+        run("Cut line");
+        assertThat(write(WEST, 1)).isEqualTo(109);
+
+        sandbox.heal(EAST);
+        sandbox.twinlog(EAST, "rejoin");
+        sandbox.twinlog(EAST, "switchover");
+        awaitReady(WEST);
     }
 
     private void lostWitness() throws Exception {
@@ -106,7 +125,7 @@ class RunbooksIT {
 
         sandbox.kill(WEST);
         run("Writer alone");
-        assertThat(write(EAST, 1)).isEqualTo(103);
+        assertThat(write(EAST, 1)).isEqualTo(110);
 
         try (WitnessServer witness = WitnessServer.start(address, Map::of)) {
             assertThat(witness.url()).isEqualTo(environment.get("NEW_WITNESS"));
@@ -117,7 +136,7 @@ class RunbooksIT {
         sandbox.kill(EAST);
         assertThat(sandbox.run(WEST, "failover").stderr()).contains("--vouch-peer-dead");
         run("Standby alone");
-        assertThat(write(WEST, 1)).isEqualTo(104);
+        assertThat(write(WEST, 1)).isEqualTo(111);
     }
 
     private void readManual() throws IOException {

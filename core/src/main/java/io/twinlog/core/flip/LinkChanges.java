@@ -176,7 +176,7 @@ final class LinkChanges {
                     if (failure == null && news.link() == null && mayHaveBeenReplaced(link) && !call.vouchPeerDead()) {
                         throw new Refusal("The other cluster no longer has link '" + link.name()
                                 + "', and may have taken over first, so deleting it here could give two writers;"
-                                + " if no application writes these topics there, repeat with --vouch-peer-dead.");
+                                + " if no application writes these topics there, run 'twinlog link delete --vouch-peer-dead'.");
                     }
                     if (failure != null || news.link() == null) {
                         return deleteAlone(
