@@ -14,18 +14,23 @@ import picocli.CommandLine.Command;
 final class CheckCommand extends ClusterCommand {
     @Override
     protected void run(Remote cluster) {
-        LinkStatus status = cluster.ask(new Status(options.link()));
-        boolean ready = status.problems().stream().noneMatch(Problem::blocking)
-                && (status.promotable() || status.phase().takesWrites());
-        ObjectNode json = Json.TEXT.valueToTree(status);
-        json.put("ready", ready).remove("lags");
-        output.result(
-                json,
-                () -> StatusText.alarm(status)
-                        + verdict(ready, status)
+        LinkStatuses statuses = LinkStatuses.ask(cluster, options.link());
+        statuses.print(
+                output,
+                status -> {
+                    ObjectNode json = Json.TEXT.valueToTree(status);
+                    return json.put("ready", isReady(status)).without("lags");
+                },
+                status -> StatusText.alarm(status)
+                        + verdict(isReady(status), status)
                         + StatusText.summary(status)
                         + StatusText.section(StatusText.problems(status.problems(), Integer.MAX_VALUE, "")));
-        failIf(!ready);
+        failIf(!statuses.all().stream().allMatch(CheckCommand::isReady));
+    }
+
+    private static boolean isReady(LinkStatus status) {
+        return status.problems().stream().noneMatch(Problem::blocking)
+                && (status.promotable() || status.phase().takesWrites());
     }
 
     /** With the writer dead every sync fails, and that must not read as "do not fail over". */

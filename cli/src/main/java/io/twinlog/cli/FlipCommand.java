@@ -72,9 +72,10 @@ abstract class FlipCommand extends ClusterCommand {
 
     /** So that a command to the wrong cluster shows before it is confirmed. */
     private String situation(Remote cluster) {
-        List<Link> links = cluster.ask(new Operator.ListLinks()).links();
-        return (allLinks ? links : List.of(Links.choose(links, options.link())))
-                .stream()
+        List<Link> links = allLinks
+                ? cluster.ask(new Operator.ListLinks()).links()
+                : List.of(cluster.ask(new Operator.DescribeLink(options.link())).link());
+        return links.stream()
                         .map(link -> "Link '%s': %s is %s; the other cluster is %s.\n"
                                 .formatted(
                                         link.name(),

@@ -1,5 +1,6 @@
 package io.twinlog.agent.links;
 
+import io.twinlog.core.link.Serving;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Address;
 import io.twinlog.agent.broker.Broker;
@@ -48,7 +49,7 @@ public final class Naming implements Component {
     }
 
     private ClusterNames.Named name(ClusterNames.NameClusters call) {
-        Link link = Links.choose(links(), call.link());
+        Link link = Links.choose(links(), call.link(), Serving.OPEN);
         Map<String, String> names = all();
         Optional.ofNullable(call.name()).ifPresent(name -> names.put(broker.clusterId(), name));
         Optional.ofNullable(call.peerName()).ifPresent(name -> names.put(link.spec().peerClusterId(), name));
