@@ -47,8 +47,8 @@ final class ReplaceStandbyCommand extends ClusterCommand {
                 standbyWitness,
                 vouchPeerDead));
         output.result(
-                LinkText.json(info),
-                () -> LinkText.of(info)
+                LinkText.json(info, cluster),
+                () -> LinkText.of(info, cluster)
                         + "The other cluster has the link. 'twinlog rejoin' there returns when it is promotable.");
     }
 }

@@ -1,6 +1,6 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.report.LossWindow;
+import io.twinlog.core.report.FlipReport.LossWindow;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.report.Event;
