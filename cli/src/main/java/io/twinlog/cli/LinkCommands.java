@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.call.Operator.AcceptDeletion;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.CreateLink;
@@ -73,12 +74,16 @@ final class LinkCommands {
         @Mixin
         FilterOptions filters;
 
+        @Mixin
+        PolicyOptions policy;
+
         @Option(names = "--dry-run", description = "Run every check, and create nothing.")
         boolean dryRun;
 
         @Override
         protected void run(Remote cluster) {
-            LinkInfo info = cluster.order(new CreateLink(
+            policy.check(FailoverPolicy.DEFAULT);
+            LinkInfo created = cluster.order(new CreateLink(
                     Objects.requireNonNullElse(options.link(), "main"),
                     standby.list(),
                     Objects.requireNonNullElse(writer, options.bootstrap).list(),
@@ -89,6 +94,7 @@ final class LinkCommands {
                     filters.principals(NameFilter.ALL),
                     filters.followingListeners(List.of()),
                     dryRun));
+            LinkInfo info = policy.apply(cluster, created, dryRun);
             String last = dryRun
                     ? "Dry run: every check passed, and nothing was created."
                     : "Created. 'twinlog status' on the standby shows when it is promotable.";
@@ -184,10 +190,14 @@ final class LinkCommands {
         @Nullable
         Long throttle;
 
+        @Mixin
+        PolicyOptions policy;
+
         @Override
         LinkInfo act(Remote cluster) {
             LinkSpec now = cluster.ask(new DescribeLink(options.link())).link().spec();
-            return cluster.order(new AlterLink(
+            policy.check(now.failover());
+            LinkInfo altered = cluster.order(new AlterLink(
                     now.name(),
                     ifChanged(now.topics(), filters.topics(now.topics())),
                     ifChanged(now.groups(), filters.groups(now.groups())),
@@ -198,6 +208,7 @@ final class LinkCommands {
                     peerWitness == null ? witness : peerWitness,
                     throttle,
                     null));
+            return policy.apply(cluster, altered, false);
         }
 
         private static <T> @Nullable T ifChanged(T now, T wanted) {

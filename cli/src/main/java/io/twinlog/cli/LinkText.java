@@ -41,6 +41,7 @@ final class LinkText {
                   Principals:           %s
                   Following listeners:  %s
                   Catch-up limit:       %s
+                  Automatic failover:   %s
                 """.formatted(
                         spec.name(),
                         spec.paused() ? " (paused)" : "",
@@ -54,7 +55,7 @@ final class LinkText {
                         filter(spec.groups()),
                         filter(spec.principals()),
                         orNone(spec.followingListeners()),
-                        throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker");
+                        throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker", PolicyOptions.describe(spec.failover()));
     }
 
     static String filter(NameFilter filter) {

@@ -1,5 +1,9 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.FailoverPolicy;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.EpochBands;
@@ -32,6 +36,7 @@ final class Diagnosis {
         diagnosis.checkPhase();
         diagnosis.checkContacts();
         diagnosis.checkLimits();
+        diagnosis.checkAutoFailover(pilot.activity());
         Link peer = contacts.livePeer();
         boolean standby = link.phase().mirrors();
         Renewals renewals = standby ? contacts.renewals() : null;
@@ -159,6 +164,37 @@ final class Diagnosis {
                 ? Optional.empty()
                 : Optional.of(
                         new Problem("generations", left <= 0, text, "Move its traffic to new topics in a new link."));
+    }
+
+    /** @param activity of a following standby, only why it has not failed over */
+    private void checkAutoFailover(@Nullable String activity) {
+        String ailment = link.state().inOffice()
+                ? contacts.ownAilment()
+                : contacts.peerIs(LinkState::inOffice) ? contacts.peersAilment() : null;
+        if (ailment != null) {
+            problems.add(new Problem(
+                    "writer-ailing",
+                    false,
+                    "The writer renews its lease, but " + ailment + ". No failover starts by itself.",
+                    "Repair it, or run 'twinlog failover --depose-live-writer' on the standby."));
+        }
+        if (link.phase() == Phase.FOLLOWING && activity != null) {
+            problems.add(new Problem(
+                    "failover-withheld",
+                    false,
+                    "The writer's lease has run out. This cluster is " + activity + ".",
+                    "Bring the writer back, or run 'twinlog failover' here."));
+        }
+        FailoverPolicy policy = link.spec().failover();
+        Long maxLossMs = policy.maxLossMs();
+        if (policy.automatic() != FailoverPolicy.Mode.OFF && maxLossMs != null && maxLossMs <= policy.leaseMs()) {
+            problems.add(new Problem(
+                    "max-loss-too-low",
+                    false,
+                    "A writer that is cut off goes on for a lease, so no failover is known to lose less than "
+                            + policy.leaseMs() + " ms, and none starts by itself.",
+                    "Raise --max-loss or lower --lease with 'twinlog link alter'."));
+        }
     }
 
     private void checkLimits() {

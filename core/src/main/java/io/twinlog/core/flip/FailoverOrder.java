@@ -83,7 +83,7 @@ final class FailoverOrder {
                         .isPresent();
     }
 
-    private CompletableFuture<Progress> seal(Order order) {
+    CompletableFuture<Progress> seal(Order order) {
         int sealed = link.phase() == Phase.DEPOSED ? successorsLastGeneration() : link.generation();
         FlipOrders.checkGenerationsLeft(link, sealed);
         Transitions.Move move = link.phase() == Phase.REJOINING || link.phase() == Phase.DEPOSED
@@ -132,6 +132,15 @@ final class FailoverOrder {
         return order != null && order.kind() == Kind.FAILOVER && !order.vouched();
     }
 
+    /** Why a failover that nobody vouches for cannot go ahead. */
+    Optional<String> objection(Standing witness) {
+        return isBehind(witness) ? Optional.of("the witness knows a later generation") : obstacle(witness);
+    }
+
+    private boolean isBehind(Standing witness) {
+        return !new Ticket(link.generation() + 1, 0).atLeast(witness.floor());
+    }
+
     /** Why only the operator's word could make this failover safe. */
     private Optional<String> obstacle(@Nullable Standing witness) {
         LinkState state = link.state();
@@ -142,7 +151,7 @@ final class FailoverOrder {
         if (peer != null && peer.generation() > link.generation() && Stalemate.between(link, peer)) {
             return Optional.of("the other cluster was rejoining a generation that this one has forgotten");
         }
-        if (witness != null && !new Ticket(link.generation() + 1, 0).atLeast(witness.floor())) {
+        if (witness != null && isBehind(witness)) {
             throw new Refusal("The witness knows generation " + witness.floor().generation() + " of link '"
                     + link.name() + "', which this cluster has missed. If the other cluster has it, use that one; if "
                     + "it is lost or was restored too, restart the witness and repeat the failover.");

@@ -47,6 +47,12 @@ final class Logbook {
         return new Event(id, site.loop.wallMillis(), link.name(), link.generation(), kind, summary, List.of(), null);
     }
 
+    /** An event that changes no state, and may happen again in the same one. */
+    static Event occurrence(Site site, Link link, String kind, String summary) {
+        String id = link.spec().id() + "/" + kind + "/" + site.randomIds.get();
+        return new Event(id, site.loop.wallMillis(), link.name(), link.generation(), kind, summary, List.of(), null);
+    }
+
     /** The report is stored without its list of cuts, which {@link Cuts} holds in less space. */
     Logbook report(FlipReport whole, ReportSlices slices) {
         FlipReport report = slices.names().isEmpty() ? whole : Reports.withoutLists(whole);

@@ -89,7 +89,8 @@ final class Pilot {
                     case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order)).run();
                     case REJOINING -> new Rejoin(next, archive).run();
                     case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
-                    case DEPOSED, FOLLOWING -> completedFuture(Done.DONE);
+                    case FOLLOWING -> new AutoFailover(next, this, archive).run();
+                    case DEPOSED -> completedFuture(Done.DONE);
                 };
         return work.thenApply(ended -> Done.DONE);
     }

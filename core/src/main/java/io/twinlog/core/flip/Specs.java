@@ -29,7 +29,7 @@ final class Specs {
                 shared.principals(),
                 shared.followingListeners(),
                 shared.throttleBytesPerSecond(),
-                shared.paused());
+                shared.paused(), shared.failover());
     }
 
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
@@ -78,7 +78,7 @@ final class Specs {
                 requireNonNullElse(alter.principals(), spec.principals()),
                 requireNonNullElse(alter.followingListeners(), spec.followingListeners()),
                 throttle,
-                requireNonNullElse(alter.paused(), spec.paused()));
+                requireNonNullElse(alter.paused(), spec.paused()), spec.failover());
     }
 
     /** The same request as the other cluster must read it. One new witness address stands for both. */

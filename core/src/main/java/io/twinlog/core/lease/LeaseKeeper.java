@@ -31,7 +31,7 @@ import java.util.function.Predicate;
  * metadata logs, so they are asked only while the witness is not granting.
  */
 public final class LeaseKeeper {
-    private static final Duration RENEW_EVERY = Duration.ofMillis(500);
+    private static final Duration IDLE_TICK = Duration.ofMillis(500);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
 
     /** A lone writer asks its controller this often in any case, so that a rolling restart keeps {@link OwnGrants}. */
@@ -101,7 +101,9 @@ public final class LeaseKeeper {
     }
 
     private void tick() {
-        loop.schedule(RENEW_EVERY, this::tick);
+        loop.schedule(
+                cluster.links().stream().map(link -> LeaseRules.renewal(link.spec())).min(Duration::compareTo).orElse(IDLE_TICK),
+                this::tick);
         ticks++;
         Set<UUID> present = new HashSet<>();
         for (Link link : cluster.links()) {
@@ -121,7 +123,8 @@ public final class LeaseKeeper {
         LinkSpec spec = link.spec();
         Ticket ticket = link.state().ticket();
         askedAtVersion.put(spec.id(), link.state().version());
-        Lease asked = new Lease(ticket.generation(), loop.nanos() + LeaseRules.LEASE.toNanos());
+        long leaseMs = spec.failover().leaseMs();
+        Lease asked = new Lease(ticket.generation(), loop.nanos() + leaseMs * 1_000_000);
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
                 leases.merge(spec.id(), asked, Lease::later);
@@ -131,14 +134,14 @@ public final class LeaseKeeper {
         if (needed) {
             network.call(
                             Address.peer(spec),
-                            new AskStandby(spec.id(), ticket, LeaseRules.LEASE.toMillis()),
+                            new AskStandby(spec.id(), ticket, leaseMs),
                             ASK_TIMEOUT)
                     .thenAccept(keep);
         }
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
             askOwnController(spec.id(), ticket).thenAccept(keep);
         }
-        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket);
+        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs);
         network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAccept(keep.andThen(grant -> {
             if (grant.granted()) {
                 witnessGranted.add(spec.id());

@@ -1,5 +1,6 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How long a lease lasts, and when a cluster may grant one. The witness's rule is in {@link WitnessLedger}. */
 public final class LeaseRules {
-    /** Counted on the broker's monotonic clock from when it asked. */
-    public static final Duration LEASE = Duration.ofSeconds(4);
+    /** The longest, which is the default. Counted on the broker's monotonic clock from when it asked. */
+    public static final Duration LEASE = Duration.ofMillis(FailoverPolicy.LONGEST_LEASE_MS);
 
     /** Outlasts any lease asked for before it began, though two clocks' rates differ by up to 2%. */
     public static final Duration WAIT = LEASE.plusMillis(80);
@@ -29,7 +30,11 @@ public final class LeaseRules {
 
     /** A writer that has renewed nothing for this long has missed three renewals in a row. */
     public static Duration silence(LinkSpec link) {
-        return LEASE.multipliedBy(3).dividedBy(8);
+        return renewal(link).multipliedBy(3);
+    }
+
+    static Duration renewal(LinkSpec link) {
+        return Duration.ofMillis(link.failover().leaseMs() / 8);
     }
 
     /** A new writer's brokers get their first lease during the promotion, so that it opens without a gap. */

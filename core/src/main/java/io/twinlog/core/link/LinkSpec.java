@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.UUID;
 
@@ -24,7 +25,24 @@ public record LinkSpec(
         NameFilter principals,
         List<String> followingListeners,
         long throttleBytesPerSecond,
-        boolean paused) {
+        boolean paused,
+        FailoverPolicy failover) {
+    public LinkSpec {
+        failover = Objects.requireNonNullElse(failover, FailoverPolicy.DEFAULT);
+    }
+
+    public LinkSpec(String name, UUID id, String peerClusterId, List<String> peerBootstrap, String witness,
+            NameFilter topics, NameFilter groups, NameFilter principals, List<String> followingListeners,
+            long throttleBytesPerSecond, boolean paused) {
+        this(name, id, peerClusterId, peerBootstrap, witness, topics, groups, principals, followingListeners,
+                throttleBytesPerSecond, paused, FailoverPolicy.DEFAULT);
+    }
+
+    public LinkSpec with(FailoverPolicy policy) {
+        return new LinkSpec(name, id, peerClusterId, peerBootstrap, witness, topics, groups, principals,
+                followingListeners, throttleBytesPerSecond, paused, policy);
+    }
+
 
     public boolean coversTopic(String topic) {
         return !Internal.isInternal(topic) && topics.matches(topic);

@@ -1,5 +1,7 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.link.FailoverPolicy;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
@@ -31,6 +33,8 @@ final class Promises {
         CUT_OR_CLOSED,
         /** P6: a standby has dropped its suffix and its old transactions everywhere before it can be promoted. */
         RECONCILED_BEFORE_FOLLOWING,
+        /** A standby fails over by itself only if it is allowed to, and within the bound on the loss. */
+        AUTOMATIC_ONLY_WITHIN_BOUND,
         /** A call fails only with a refusal or for want of an answer. */
         ONLY_CLEAR_ERRORS,
         /** Every promotion is in the history of the cluster that it made the writer. */
@@ -55,6 +59,7 @@ final class Promises {
     int failovers;
     int takenBack;
     int restores;
+    int automatic;
     private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
     boolean oneWriterWaived;
@@ -64,6 +69,7 @@ final class Promises {
     private final Map<Integer, Long> written = new HashMap<>();
     private final Map<Integer, Long> copied = new HashMap<>();
     private final Map<Integer, Long> losslessCut = new HashMap<>();
+    private final Map<SimBroker, Long> exposures = new HashMap<>();
     private final List<Promoted> promotions = new ArrayList<>();
 
     Promises(World world) {
@@ -83,6 +89,32 @@ final class Promises {
         restores++;
         promotions.removeIf(promoted -> promoted.cluster() == cluster);
         doubtfulGeneration = highestGeneration + 1;
+    }
+
+    /** Notes for how long the writer has gone on beyond what the standby holds. */
+    void toldKeptUntil(SimBroker driver, long keptMillis) {
+        exposures.put(driver, driver.cluster.peer().wroteAt - keptMillis);
+    }
+
+    void sent(SimBroker driver, Call<?> call) {
+        Link now = driver.cluster.link();
+        Link next = call instanceof Store.CommitLink commit && now != null && now.at().equals(commit.expected())
+                ? commit.next()
+                : null;
+        if (next == null
+                || next.phase() != Phase.PROMOTING
+                || !exposures.containsKey(driver)
+                || !next.state().order().orderedBy().equals("automatic failover")
+                || now.phase() != Phase.FOLLOWING
+                || oneWriterWaived) {
+            return;
+        }
+        automatic++;
+        long lost = exposures.get(driver);
+        FailoverPolicy policy = next.spec().failover();
+        if (policy.automatic() != FailoverPolicy.Mode.ON || lost > policy.maxLossMs()) {
+            fail(Invariant.AUTOMATIC_ONLY_WITHIN_BOUND, driver + " gave up " + lost + " ms under " + policy);
+        }
     }
 
     void copy(int generation, long offset) {

@@ -33,6 +33,7 @@ class ProtocolSimulationTest {
 
         LongAdder takenBack = new LongAdder();
         LongAdder restores = new LongAdder();
+        LongAdder automatic = new LongAdder();
         LongAdder waived = new LongAdder();
         List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
@@ -42,6 +43,7 @@ class ProtocolSimulationTest {
                     failovers.add(promises.failovers);
                     takenBack.add(promises.takenBack);
                     restores.add(promises.restores);
+                    automatic.add(promises.automatic);
                     waived.add(promises.oneWriterWaived ? 1 : 0);
                     return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
                 })
@@ -49,12 +51,13 @@ class ProtocolSimulationTest {
                 .toList();
 
         System.out.printf(
-                "%d seeds, %s switchovers, %s failovers, %s handovers taken back, %s clusters that forgot, %s runs with P2 waived%n",
-                SEEDS, switchovers, failovers, takenBack, restores, waived);
+                "%d seeds, %s switchovers, %s failovers (%s automatic), %s handovers taken back, %s clusters that forgot, %s runs with P2 waived%n",
+                SEEDS, switchovers, failovers, automatic, takenBack, restores, waived);
         assertThat(broken).isEmpty();
         assertThat(switchovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(restores.sum()).isGreaterThan(SEEDS / 10);
+        assertThat(automatic.sum()).isGreaterThan(SEEDS / 100);
         assertThat(takenBack.sum()).isPositive();
     }
 

@@ -42,6 +42,11 @@ final class SimCluster {
     int life;
 
     long restoredAt;
+
+    /** When it last could mirror the other cluster, and when one of its own brokers last accepted writes. */
+    long mirroredAt;
+
+    long wroteAt;
     boolean dead;
     /** Whether the controller has yet to notice what happens to its brokers. */
     boolean unnoticed;
@@ -218,6 +223,15 @@ final class SimCluster {
             if (next != null && next.state().justHandedOver() && before.link().phase() == Phase.FENCED) {
                 world.handedOverTo(peer());
             }
+        }
+    }
+
+    void sample() {
+        if (!dead && !peer().dead && !world.network.isCut(peer().id, id)) {
+            mirroredAt = world.clock.millis();
+        }
+        if (brokers.stream().anyMatch(SimBroker::acceptsWrites)) {
+            wroteAt = world.clock.millis();
         }
     }
 

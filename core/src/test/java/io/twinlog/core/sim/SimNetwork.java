@@ -37,6 +37,10 @@ final class SimNetwork {
         cutUntil.computeIfAbsent(fromSite, site -> new HashMap<>()).put(toSite, world.clock.millis() + millis);
     }
 
+    boolean isCut(String fromSite, String toSite) {
+        return cutUntil.getOrDefault(fromSite, Map.of()).getOrDefault(toSite, 0L) > world.clock.millis();
+    }
+
     void heal() {
         cutUntil.clear();
     }
@@ -105,6 +109,7 @@ final class SimNetwork {
             toPeer(own, via.peer().clusterId(), call, reply);
         } else if (to instanceof Address.Controller) {
             int life = own.life;
+            world.promises.sent(caller, call);
             within(caller, caller, () -> {
                 if (own.controllerAnswers() && own.life == life) {
                     completedFuture(call).thenApply(own::serve).whenComplete((result, failure) -> {
@@ -167,7 +172,7 @@ final class SimNetwork {
     }
 
     private void between(String fromSite, String toSite, Runnable arrive) {
-        if (cutUntil.getOrDefault(fromSite, Map.of()).getOrDefault(toSite, 0L) <= world.clock.millis()) {
+        if (!isCut(fromSite, toSite)) {
             carry(30, lateShare, arrive);
         }
     }

@@ -1,5 +1,7 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
+import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
@@ -32,6 +34,7 @@ final class SimOperator {
         mix.addAll(Collections.nCopies(8, this::repair));
         mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::alter));
         mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::deleteSometimes));
+        mix.addAll(Collections.nCopies(world.pick(0, 0, 3), this::setPolicy));
         mix.add(cluster -> send(cluster, new Steps.DescribeProtocol(LINK)));
     }
 
@@ -177,6 +180,11 @@ final class SimOperator {
                         null,
                         what == 3 ? world.random.nextLong(1000) : null,
                         what == 4 ? true : null));
+    }
+
+    private void setPolicy(SimCluster cluster) {
+        Mode mode = world.pick(Mode.ON, Mode.ON, Mode.ON, Mode.OBSERVE, Mode.OFF);
+        send(cluster, new SetFailoverPolicy(LINK, mode, world.pick(3000L, 6000L, 30_000L), world.pick(2000L, 4000L)));
     }
 
     private void deleteSometimes(SimCluster cluster) {

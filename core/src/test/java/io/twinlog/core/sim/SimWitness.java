@@ -1,5 +1,7 @@
 package io.twinlog.core.sim;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
@@ -49,7 +51,10 @@ final class SimWitness {
             if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
                 ledger.tell(new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true));
             }
-            Grant grant = ledger.ask(ask);
+            Grant grant = ledger.ask(
+                    world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
+                            ? new AskWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting())
+                            : ask);
             hasGranted |= grant.granted();
             return grant;
         }
@@ -66,10 +71,21 @@ final class SimWitness {
             return ledger.tell(retold(told, Ticket.LOWEST, null));
         }
         Standing known = ledger.tell(told);
+        if (world.weakened(Weakening.CUT_LINE_IS_SILENCE) && told.mirrors()) {
+            return new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L);
+        }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || (world.weakened(Weakening.WITNESS_FORGETS_GRANTS) && !hasGranted)
                 ? new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), Long.MAX_VALUE, null)
                 : known;
+    }
+
+    private long shortestSetting() {
+        return Stream.of(world.east.link(), world.west.link())
+                .filter(Objects::nonNull)
+                .mapToLong(link -> link.spec().failover().leaseMs())
+                .min()
+                .orElse(0);
     }
 
     void sealEarly(SimCluster standby) {

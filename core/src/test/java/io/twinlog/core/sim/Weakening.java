@@ -22,6 +22,12 @@ enum Weakening {
     WITNESS_GRANTS_BOTH,
     /** A writer stays in office although its standby knows a later term. Nobody writes again. */
     RESTORED_WRITER_STAYS,
+    /** A failover waits out the lease of the standby's own settings, whatever the writer asked for. */
+    STANDBYS_LEASE_WAITED_OUT,
+    /** An automatic failover counts the loss until the last grant, and not until that lease ended. */
+    LOSS_ENDS_AT_LAST_GRANT,
+    /** An automatic failover goes by the standby's own grants, and does not ask the witness. */
+    CUT_LINE_IS_SILENCE,
     /** A restarted witness believes an introduction that was meant for an earlier boot. */
     STALE_HELLO,
     /** The witness is sealed before the standby's own seal is committed, and not again. */
@@ -42,6 +48,10 @@ enum Weakening {
     SILENCE_CONFIRMS_LINK;
 
     Promises.Invariant breaks() {
-        return this == RESTORED_WRITER_STAYS ? Promises.Invariant.CONVERGES : Promises.Invariant.ONE_WRITER;
+        return switch (this) {
+            case RESTORED_WRITER_STAYS -> Promises.Invariant.CONVERGES;
+            case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> Promises.Invariant.AUTOMATIC_ONLY_WITHIN_BOUND;
+            default -> Promises.Invariant.ONE_WRITER;
+        };
     }
 }

@@ -70,6 +70,7 @@ final class World {
         east.start();
         west.start();
         heartbeats();
+        sample();
         operator.create(east);
     }
 
@@ -147,6 +148,12 @@ final class World {
         east.checkHeartbeats();
         west.checkHeartbeats();
         clock.after(1000, this::heartbeats);
+    }
+
+    private void sample() {
+        east.sample();
+        west.sample();
+        clock.after(200, this::sample);
     }
 
     boolean weakened(Weakening rule) {

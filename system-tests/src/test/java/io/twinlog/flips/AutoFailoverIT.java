@@ -1,0 +1,120 @@
+package io.twinlog.flips;
+
+import static io.twinlog.flips.Writes.soon;
+import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.lab.sandbox.CommandRun;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Flips that no operator orders. Each case leaves a writer and a promotable standby, whichever way round. */
+class AutoFailoverIT {
+    private static final String TOPIC = "orders";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path dir;
+
+    private static Sandbox sandbox;
+    private String writer;
+    private String standby;
+
+    @BeforeAll
+    static void start() {
+        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink());
+        on(EAST).createTopic(1, 1);
+        sandbox.link("--auto-failover", "observe", "--max-loss", "1m");
+        assertThat(sandbox.twinlog(WEST, "link", "describe").at("/failover/automatic").asText())
+                .isEqualTo("OBSERVE");
+    }
+
+    @AfterAll
+    static void stop() {
+        sandbox.close();
+    }
+
+    @BeforeEach
+    void findRoles() {
+        writer = role(EAST).equals("writer") ? EAST : WEST;
+        standby = Sandbox.other(writer);
+        on(writer).awaitAccepted();
+        sandbox.awaitPromotable(standby);
+        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+    }
+
+    @Test
+    void aRunningProducerGoesOnInTheOtherRegionWithNoCommand() throws Exception {
+        sandbox.twinlog(standby, "link", "alter", "--auto-failover", "on", "--max-loss", "1m", "--lease", "2s");
+        try (var producer = new KafkaProducer<>(
+                sandbox.clientSettings(sandbox.clients()), new StringSerializer(), new StringSerializer())) {
+            long last = producer.send(new ProducerRecord<>(TOPIC, "before")).get().offset();
+            soon().until(() -> sandbox.run(standby, "verify").exitCode() == 0);
+            sandbox.kill(writer);
+
+            assertThat(producer.send(new ProducerRecord<>(TOPIC, "after")).get().offset())
+                    .isEqualTo(last + 1);
+        }
+        soon().until(() -> history(standby).contains("ordered by automatic failover"));
+        sandbox.start(writer);
+        on(writer).assertStaysRefused();
+        sandbox.twinlog(writer, "rejoin");
+    }
+
+    @Test
+    void neitherACutLineNorALostWitnessSetsItOffNorALossBeyondTheBound() {
+        sandbox.twinlog(writer, "link", "alter", "--auto-failover", "on", "--max-loss", "8s", "--lease", "4s");
+        sandbox.kill(WITNESS);
+        on(writer).assertLeaseIsRenewed();
+        sandbox.start(WITNESS);
+        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+        sandbox.cut(writer, standby);
+        sandbox.cut(standby, writer);
+        on(writer).assertLeaseIsRenewed();
+        CommandRun unheard = sandbox.run(writer, "link", "alter", "--auto-failover", "off");
+        sandbox.pause(writer);
+        soon().until(() -> history(standby).contains("--max-loss is 8000 ms"));
+
+        assertThat(unheard.stderr()).contains("the standby has not heard of it");
+        assertThat(sandbox.twinlog(standby, "status").toString()).contains("failover-withheld");
+        sandbox.resume(writer);
+        sandbox.heal(writer);
+        on(writer).awaitAccepted();
+        assertThat(role(standby)).isEqualTo("standby");
+    }
+
+    @Test
+    void observingOnlyRecordsWhatItWouldHaveDone() {
+        sandbox.twinlog(writer, "link", "alter", "--auto-failover", "observe", "--max-loss", "1m");
+        sandbox.pause(writer);
+        soon().until(() -> history(standby).contains("would have failed over"));
+        sandbox.resume(writer);
+
+        on(writer).awaitAccepted();
+        assertThat(role(standby)).isEqualTo("standby");
+        assertThat(sandbox.run(writer, "link", "alter", "--lease", "1s").stderr()).contains("from 2s to 4s");
+    }
+
+    private static String history(String cluster) {
+        return sandbox.twinlog(cluster, "history").toString();
+    }
+
+    private static String role(String cluster) {
+        return sandbox.twinlog(cluster, "status").path("role").asText();
+    }
+
+    private static Writes on(String cluster) {
+        return new Writes(sandbox, cluster, TOPIC);
+    }
+}
