@@ -55,7 +55,8 @@ final class LinkText {
                         filter(spec.groups()),
                         filter(spec.principals()),
                         orNone(spec.followingListeners()),
-                        throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker", PolicyOptions.describe(spec.failover()));
+                        throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker",
+                        PolicyOptions.describe(spec.failover()));
     }
 
     static String filter(NameFilter filter) {

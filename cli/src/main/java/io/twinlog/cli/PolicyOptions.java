@@ -53,7 +53,9 @@ final class PolicyOptions {
     static String describe(FailoverPolicy policy) {
         Long maxLossMs = policy.maxLossMs();
         return policy.automatic().name().toLowerCase(Locale.ROOT)
-                + (maxLossMs == null || policy.automatic() == Mode.OFF ? "" : ", losing at most " + Text.time(maxLossMs))
+                + (maxLossMs == null || policy.automatic() == Mode.OFF
+                        ? ""
+                        : ", losing at most " + Text.time(maxLossMs))
                 + "; the lease lasts " + Text.time(policy.leaseMs());
     }
 

@@ -36,7 +36,9 @@ class AutoFailoverIT {
         sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink());
         on(EAST).createTopic(1, 1);
         sandbox.link("--auto-failover", "observe", "--max-loss", "1m");
-        assertThat(sandbox.twinlog(WEST, "link", "describe").at("/failover/automatic").asText())
+        assertThat(sandbox.twinlog(WEST, "link", "describe")
+                        .at("/failover/automatic")
+                        .asText())
                 .isEqualTo("OBSERVE");
     }
 
@@ -59,7 +61,8 @@ class AutoFailoverIT {
         sandbox.twinlog(standby, "link", "alter", "--auto-failover", "on", "--max-loss", "1m", "--lease", "2s");
         try (var producer = new KafkaProducer<>(
                 sandbox.clientSettings(sandbox.clients()), new StringSerializer(), new StringSerializer())) {
-            long last = producer.send(new ProducerRecord<>(TOPIC, "before")).get().offset();
+            long last =
+                    producer.send(new ProducerRecord<>(TOPIC, "before")).get().offset();
             soon().until(() -> sandbox.run(standby, "verify").exitCode() == 0);
             sandbox.kill(writer);
 
@@ -103,7 +106,8 @@ class AutoFailoverIT {
 
         on(writer).awaitAccepted();
         assertThat(role(standby)).isEqualTo("standby");
-        assertThat(sandbox.run(writer, "link", "alter", "--lease", "1s").stderr()).contains("from 2s to 4s");
+        assertThat(sandbox.run(writer, "link", "alter", "--lease", "1s").stderr())
+                .contains("from 2s to 4s");
     }
 
     private static String history(String cluster) {

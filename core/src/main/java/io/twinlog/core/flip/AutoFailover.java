@@ -71,7 +71,8 @@ final class AutoFailover {
     /** Ends with the time until the next look. */
     private CompletableFuture<Duration> look() {
         long askedNanos = job.site.loop.nanos();
-        CompletableFuture<KeptUntil> kept = job.call(Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
+        CompletableFuture<KeptUntil> kept = job.call(
+                        Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
                 .exceptionally(failure -> KeptUntil.UNKNOWN);
         return kept.thenCompose(known -> job.contacts.tellWitness(link)).thenCompose(witness -> {
             long roundTripMs = millisSince(askedNanos);

@@ -1,17 +1,17 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.LinkState;
-import io.twinlog.core.link.FailoverPolicy;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The protocol's part of a status: what stands between a link and a safe failover. */
 final class Diagnosis {

@@ -110,7 +110,8 @@ final class LinkCreation {
         LinkSpec spec = present.spec();
         LinkSpec asked = Specs.created(call, spec.id());
         if (!present.state().inOffice()
-                || !spec.equals(Specs.seenFrom(asked, spec.peerClusterId(), asked.peerBootstrap(), asked.witness()).with(spec.failover()))) {
+                || !spec.equals(Specs.seenFrom(asked, spec.peerClusterId(), asked.peerBootstrap(), asked.witness())
+                        .with(spec.failover()))) {
             throw new Refusal("This cluster already has a link '" + present.name()
                     + "'; choose another name, or change it with 'twinlog link alter'.");
         }

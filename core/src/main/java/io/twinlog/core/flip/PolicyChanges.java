@@ -58,8 +58,9 @@ final class PolicyChanges {
         return site.await(() -> site.cluster.protocolWith(link) >= ProtocolVersion.THIRD, Site.LONG.dividedBy(3))
                 .thenApply(all -> {
                     if (!all) {
-                        throw new Refusal("These settings need release 0.3.0 or later on both clusters and the witness; "
-                                + "'twinlog status' shows which is older or silent.");
+                        throw new Refusal(
+                                "These settings need release 0.3.0 or later on both clusters and the witness; "
+                                        + "'twinlog status' shows which is older or silent.");
                     }
                     return Done.DONE;
                 });
@@ -69,7 +70,9 @@ final class PolicyChanges {
     private CompletableFuture<Done> awaitCopy(Link link, boolean required) {
         Contacts contacts = pilots.contacts(link);
         int revision = link.state().agreement().revision();
-        return site.await(() -> contacts.peerIs(peer -> peer.agreement().revision() >= revision), Site.QUICK.multipliedBy(2))
+        return site.await(
+                        () -> contacts.peerIs(peer -> peer.agreement().revision() >= revision),
+                        Site.QUICK.multipliedBy(2))
                 .thenApply(copied -> {
                     if (!copied && required && link.state().arming().bindsWriter()) {
                         throw new Refusal("The change is stored here, but the standby has not heard of it, and goes by "

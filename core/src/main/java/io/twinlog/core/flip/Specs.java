@@ -29,7 +29,8 @@ final class Specs {
                 shared.principals(),
                 shared.followingListeners(),
                 shared.throttleBytesPerSecond(),
-                shared.paused(), shared.failover());
+                shared.paused(),
+                shared.failover());
     }
 
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
@@ -78,7 +79,8 @@ final class Specs {
                 requireNonNullElse(alter.principals(), spec.principals()),
                 requireNonNullElse(alter.followingListeners(), spec.followingListeners()),
                 throttle,
-                requireNonNullElse(alter.paused(), spec.paused()), spec.failover());
+                requireNonNullElse(alter.paused(), spec.paused()),
+                spec.failover());
     }
 
     /** The same request as the other cluster must read it. One new witness address stands for both. */

@@ -102,7 +102,10 @@ public final class LeaseKeeper {
 
     private void tick() {
         loop.schedule(
-                cluster.links().stream().map(link -> LeaseRules.renewal(link.spec())).min(Duration::compareTo).orElse(IDLE_TICK),
+                cluster.links().stream()
+                        .map(link -> LeaseRules.renewal(link.spec()))
+                        .min(Duration::compareTo)
+                        .orElse(IDLE_TICK),
                 this::tick);
         ticks++;
         Set<UUID> present = new HashSet<>();
@@ -132,10 +135,7 @@ public final class LeaseKeeper {
         };
         boolean needed = !witnessGranted.remove(spec.id());
         if (needed) {
-            network.call(
-                            Address.peer(spec),
-                            new AskStandby(spec.id(), ticket, leaseMs),
-                            ASK_TIMEOUT)
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs), ASK_TIMEOUT)
                     .thenAccept(keep);
         }
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {

@@ -32,8 +32,10 @@ public record FailoverPolicy(Mode automatic, @Nullable Long maxLossMs, long leas
 
     /** To either cluster. Each null leaves a setting as it is. */
     public record SetFailoverPolicy(
-            @Nullable String link, @Nullable Mode automatic, @Nullable Long maxLossMs, @Nullable Long leaseMs)
-            implements Call<Operator.LinkInfo> {}
+            @Nullable String link,
+            @Nullable Mode automatic,
+            @Nullable Long maxLossMs,
+            @Nullable Long leaseMs) implements Call<Operator.LinkInfo> {}
 
     public FailoverPolicy with(SetFailoverPolicy change) {
         FailoverPolicy next = new FailoverPolicy(

@@ -1,7 +1,7 @@
 package io.twinlog.core.link;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -31,18 +31,48 @@ public record LinkSpec(
         failover = Objects.requireNonNullElse(failover, FailoverPolicy.DEFAULT);
     }
 
-    public LinkSpec(String name, UUID id, String peerClusterId, List<String> peerBootstrap, String witness,
-            NameFilter topics, NameFilter groups, NameFilter principals, List<String> followingListeners,
-            long throttleBytesPerSecond, boolean paused) {
-        this(name, id, peerClusterId, peerBootstrap, witness, topics, groups, principals, followingListeners,
-                throttleBytesPerSecond, paused, FailoverPolicy.DEFAULT);
+    public LinkSpec(
+            String name,
+            UUID id,
+            String peerClusterId,
+            List<String> peerBootstrap,
+            String witness,
+            NameFilter topics,
+            NameFilter groups,
+            NameFilter principals,
+            List<String> followingListeners,
+            long throttleBytesPerSecond,
+            boolean paused) {
+        this(
+                name,
+                id,
+                peerClusterId,
+                peerBootstrap,
+                witness,
+                topics,
+                groups,
+                principals,
+                followingListeners,
+                throttleBytesPerSecond,
+                paused,
+                FailoverPolicy.DEFAULT);
     }
 
     public LinkSpec with(FailoverPolicy policy) {
-        return new LinkSpec(name, id, peerClusterId, peerBootstrap, witness, topics, groups, principals,
-                followingListeners, throttleBytesPerSecond, paused, policy);
+        return new LinkSpec(
+                name,
+                id,
+                peerClusterId,
+                peerBootstrap,
+                witness,
+                topics,
+                groups,
+                principals,
+                followingListeners,
+                throttleBytesPerSecond,
+                paused,
+                policy);
     }
-
 
     public boolean coversTopic(String topic) {
         return !Internal.isInternal(topic) && topics.matches(topic);

@@ -1,13 +1,13 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.link.FailoverPolicy;
-import io.twinlog.core.call.Store;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import java.util.ArrayList;
@@ -98,7 +98,9 @@ final class Promises {
 
     void sent(SimBroker driver, Call<?> call) {
         Link now = driver.cluster.link();
-        Link next = call instanceof Store.CommitLink commit && now != null && now.at().equals(commit.expected())
+        Link next = call instanceof Store.CommitLink commit
+                        && now != null
+                        && now.at().equals(commit.expected())
                 ? commit.next()
                 : null;
         if (next == null

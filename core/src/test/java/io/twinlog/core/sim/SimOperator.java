@@ -1,12 +1,12 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
-import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
+import io.twinlog.core.link.FailoverPolicy.Mode;
+import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.FlipReport.Kind;

@@ -1,7 +1,5 @@
 package io.twinlog.core.sim;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
@@ -11,7 +9,9 @@ import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A witness's process, with the real ledger in it. */
 final class SimWitness {
