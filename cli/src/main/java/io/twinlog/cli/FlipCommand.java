@@ -60,9 +60,14 @@ abstract class FlipCommand extends ClusterCommand {
                 description = "The longest pause of writes, after which the old writer reopens (${DEFAULT-VALUE}).")
         Duration timeout;
 
+        @Option(
+                names = "--abort-open-transactions",
+                description = "Abort the transactions that are open, as a failover does. By default they go on.")
+        boolean abortOpenTransactions;
+
         @Override
         StartFlip order() {
-            return new StartFlip(options.link(), Kind.SWITCHOVER, dryRun, timeout.toMillis(), false);
+            return new StartFlip(options.link(), Kind.SWITCHOVER, dryRun, timeout.toMillis(), false).abortingOpenTransactions(abortOpenTransactions);
         }
 
         @Override

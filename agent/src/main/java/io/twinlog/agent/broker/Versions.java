@@ -49,6 +49,10 @@ final class Versions implements Component {
         return Math.min(broker.view().protocol(), others);
     }
 
+    int spokenWithPeer(Link link) {
+        return Math.min(broker.view().protocol(), heardFrom(Address.peer(link.spec())));
+    }
+
     private int heardFrom(Address other) {
         return heard.getOrDefault(other, 0);
     }

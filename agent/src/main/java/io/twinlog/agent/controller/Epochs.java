@@ -84,7 +84,7 @@ final class Epochs {
                 throw new Refusal(
                         "A partition has used every leader epoch of its generation; switch over to start a new one.");
             }
-            if (!set(topic, index, from + 1, batch)) {
+            if (!set(topic, index, Math.max(from + 1, bump.atLeast()), batch)) {
                 return false;
             }
         }

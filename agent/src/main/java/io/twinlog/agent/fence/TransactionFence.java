@@ -39,7 +39,7 @@ final class TransactionFence {
     void register() {
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
         broker.requests().before(ApiKeys.PRODUCE, this::refuseWrite);
-        broker.requests().after(ApiKeys.END_TXN, this::ended);
+        TransactionRequest.APIS.forEach(api -> broker.requests().after(api, this::answered));
     }
 
     private boolean refuse(Request request) {
@@ -86,9 +86,9 @@ final class TransactionFence {
         return false;
     }
 
-    /** Unlike a write, a commit may be decided after the final point, so a fenced cluster acknowledges none. */
-    private AbstractResponse ended(Request request, AbstractResponse response) {
-        return ((EndTxnResponse) response).error() == Errors.NONE && closedLink(request) != null
+    /** Unlike a write, a coordinator's record may lie beyond the final point, so only the writer's answers count. */
+    private AbstractResponse answered(Request request, AbstractResponse response) {
+        return closedLink(request) != null && !response.errorCounts().containsKey(Errors.POLICY_VIOLATION)
                 ? request.body().getErrorResponse(0, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
                 : response;
     }

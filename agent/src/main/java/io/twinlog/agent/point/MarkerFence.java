@@ -46,6 +46,7 @@ final class MarkerFence {
     void install() {
         broker.requests().before(ApiKeys.WRITE_TXN_MARKERS, this::intercept);
         broker.requests().after(ApiKeys.WRITE_TXN_MARKERS, this::addRefusals);
+        broker.requests().after(ApiKeys.WRITE_TXN_MARKERS, this::checkAgain);
     }
 
     private boolean intercept(Request request) {
@@ -58,7 +59,7 @@ final class MarkerFence {
                 Link link = view.linkOfTopic(topic.name());
                 for (int index : topic.partitionIndexes()) {
                     TopicPartition partition = new TopicPartition(topic.name(), index);
-                    Errors error = link == null ? Errors.NONE : check(link, partition);
+                    Errors error = link == null ? Errors.NONE : check(link, partition, isFromCoordinator(request));
                     if (error != Errors.NONE) {
                         refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
                                 .put(partition, error);
@@ -80,10 +81,21 @@ final class MarkerFence {
         return false;
     }
 
-    /** Of all errors, only these two make a coordinator skip a partition or try it again, and go on with the rest. */
-    private Errors check(Link link, TopicPartition partition) {
+    private static boolean isFromCoordinator(Request request) {
+        String sender = request.header().clientId();
+        return sender != null && sender.endsWith("-txn-marker-sender");
+    }
+
+    /**
+     * A coordinator must always try again: it may have seen a switchover open before this broker has. The final point
+     * waits for its markers, but not for an operator's.
+     */
+    private Errors check(Link link, TopicPartition partition, boolean fromCoordinator) {
         if (Markers.isRetired(link)) {
-            return Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT;
+            return fromCoordinator ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT;
+        }
+        if (!fromCoordinator && !link.phase().takesWrites()) {
+            return Errors.NOT_LEADER_OR_FOLLOWER;
         }
         scala.Option<Partition> local = broker.server().replicaManager().onlinePartition(partition);
         boolean closed = local.isDefined()
@@ -99,6 +111,19 @@ final class MarkerFence {
         }
         marker.topics().removeIf(topic -> topic.partitionIndexes().isEmpty());
         return marker.topics().isEmpty();
+    }
+
+    /** An operator's abort that met the fence on its way may lie beyond the final point. */
+    private AbstractResponse checkAgain(Request request, AbstractResponse response) {
+        if (isFromCoordinator(request)) {
+            return response;
+        }
+        Map<Long, Map<TopicPartition, Errors>> all = ((WriteTxnMarkersResponse) response).errorsByProducerId();
+        all.values().forEach(errors -> errors.replaceAll((partition, error) -> {
+            Link link = broker.view().linkOfTopic(partition.topic());
+            return link == null || error != Errors.NONE ? error : check(link, partition, false);
+        }));
+        return new WriteTxnMarkersResponse(all);
     }
 
     private AbstractResponse addRefusals(Request request, AbstractResponse response) {

@@ -1,5 +1,7 @@
 package io.twinlog.agent.point;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -38,7 +40,8 @@ final class Markers {
             TransactionMetadata transaction,
             TxnTransitMetadata completion,
             long producerId,
-            List<TopicPartition> partitions) {
+            List<TopicPartition> partitions,
+ AtomicBoolean sent) {
         /** Copies what Kafka changes as the markers land. */
         static Decided of(
                 TransactionMarkerChannelManager channel,
@@ -53,7 +56,7 @@ final class Markers {
                     transaction,
                     completion,
                     transaction.producerId(),
-                    List.copyOf(transaction.topicPartitions())));
+                    List.copyOf(transaction.topicPartitions()), new AtomicBoolean()));
         }
     }
 
@@ -62,6 +65,10 @@ final class Markers {
     private final MarkerGate<Decided> gate =
             new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated, this::bearsOn);
     private final Map<UUID, LinkVersion> finalPoints = new ConcurrentHashMap<>();
+
+    /** By transactional ID, those of a link that this cluster does not write: until it does, or overwrites them. */
+    private final Map<String, Decided> parked = new ConcurrentHashMap<>();
+
     private final ThreadLocal<Boolean> sending = ThreadLocal.withInitial(() -> false);
 
     Markers(Broker broker, Coordinator coordinator) {
@@ -82,6 +89,11 @@ final class Markers {
                 }
             }
             sendWaiting();
+            // Leaders refuse the markers that were on their way, which must not hold up another link's point.
+            gate.endings().stream()
+                    .filter(ending -> isOfRetiredLink(ending.markers()))
+                    .forEach(ending -> park(ending.markers()));
+            resumeParked();
         });
     }
 
@@ -93,6 +105,10 @@ final class Markers {
     boolean takeOver(Decided decided) {
         if (sending.get()) {
             return false;
+        }
+        if (isOfRetiredLink(decided)) {
+            park(decided);
+            return true;
         }
         TransactionMetadata transaction = decided.transaction();
         Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions());
@@ -125,7 +141,7 @@ final class Markers {
         finalPoints.remove(link.id());
     }
 
-    /** Aborts wait in a fenced link, so that its logs stand still; the standby aborts what is open at the cut. */
+    /** Aborts wait in a fenced link, so that its logs stand still; the new writer ends them. */
     private Passage passage(UUID id) {
         for (Link link : broker.view().links()) {
             if (link.spec().id().equals(id) && !isRetired(link)) {
@@ -165,34 +181,44 @@ final class Markers {
     }
 
     private boolean send(Decided decided) {
-        TransactionResult result = decided.transaction().inLock(() -> dropRetired(decided));
+        if (isOfRetiredLink(decided)) {
+            park(decided);
+            return false;
+        }
+        decided.sent().set(true);
         sending.set(true);
         try {
             decided.channel()
                     .addTxnMarkersToSend(
-                            decided.coordinatorEpoch(), result, decided.transaction(), decided.completion());
+                            decided.coordinatorEpoch(), decided.result(), decided.transaction(), decided.completion());
         } finally {
             sending.set(false);
         }
         return true;
     }
 
-    /**
-     * The other cluster has settled a retired transaction, so it ends here without markers on linked topics. Its
-     * offsets still need a marker, or the group could never be read, and it must not be one that makes them count.
-     */
-    private TransactionResult dropRetired(Decided decided) {
-        LinkView view = broker.view();
-        TransactionMetadata transaction = decided.transaction();
-        List<TopicPartition> retired = transaction.topicPartitions().stream()
-                .filter(partition -> {
-                    Link link = view.linkOfTopic(partition.topic());
-                    return link != null && isRetired(link);
-                })
-                .toList();
-        retired.forEach(transaction::removePartition);
-        return !retired.isEmpty() && transaction.topicPartitions().stream().allMatch(Coordinator::isOffsets)
-                ? TransactionResult.ABORT
-                : decided.result();
+    private boolean isOfRetiredLink(Decided decided) {
+        Link owner =
+                Owners.of(broker.view(), decided.partitions(), decided.transaction().txnLastUpdateTimestamp());
+        return owner != null && isRetired(owner);
+    }
+
+    private void park(Decided decided) {
+        String transactionalId = decided.transaction().transactionalId();
+        // Kafka goes on trying those that it was given. A second copy could end the producer's next transaction.
+        if (!decided.sent().get()) {
+            parked.put(transactionalId, decided);
+        }
+        gate.forget(transactionalId, other -> other == decided);
+    }
+
+    private void resumeParked() {
+        parked.forEach((transactionalId, decided) -> {
+            if (!isCurrent(decided)) {
+                parked.remove(transactionalId, decided);
+            } else if (!isOfRetiredLink(decided) && parked.remove(transactionalId, decided)) {
+                takeOver(decided);
+            }
+        });
     }
 }

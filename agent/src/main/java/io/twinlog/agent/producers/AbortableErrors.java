@@ -79,7 +79,10 @@ public final class AbortableErrors {
         for (TopicProduceResponse topic : ((ProduceResponse) response).data().responses()) {
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
                 Errors softer = softer(request, partition.errorCode());
-                if (softer != null && softens(request, view.linkOfTopic(Acknowledgements.topicName(view, topic)))) {
+                Link link = softer == null ? null : view.linkOfTopic(Acknowledgements.topicName(view, topic));
+                if (isClosed(link)) {
+                    partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()).setErrorMessage(null);
+                } else if (softer != null && softens(request, link)) {
                     partition.setErrorCode(softer.code()).setErrorMessage(null);
                     softened = true;
                 }
@@ -103,13 +106,20 @@ public final class AbortableErrors {
         String group = request.body(TxnOffsetCommitRequest.class).data().groupId();
         for (var topic : ((TxnOffsetCommitResponse) response).data().topics()) {
             for (var partition : topic.partitions()) {
-                if (isFatal(partition.errorCode())
-                        && softens(request, broker.view().linkOfGroup(group))) {
+                Link link = isFatal(partition.errorCode()) ? broker.view().linkOfGroup(group) : null;
+                if (isClosed(link)) {
+                    partition.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+                } else if (softens(request, link)) {
                     partition.setErrorCode(Errors.TRANSACTION_ABORTABLE.code());
                 }
             }
         }
         return response;
+    }
+
+    /** A request that was under way at a handover may have met its transaction's overwritten entry. */
+    private static boolean isClosed(@Nullable Link link) {
+        return link != null && !link.phase().takesWrites();
     }
 
     private static boolean isFatal(short error) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.RenewalMark;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy of what Kafka holds for a transactional ID.
  *
- * @param topics those in its open transaction
+ * @param unfinished null if the ID is idle
  * @param renewal null unless the producer ID was made for a returning producer, and is yet to be used
  * @param bumped whether the log shows that the producer took this epoch itself, and has yet to use it
  */
@@ -27,7 +28,7 @@ record Entry(
         int timeoutMs,
         long updatedMs,
         TransactionVersion version,
-        Set<String> topics,
+        @Nullable Unfinished unfinished,
         @Nullable RenewalMark renewal,
         boolean bumped) {
 
@@ -44,7 +45,7 @@ record Entry(
                 kafkas.txnTimeoutMs(),
                 kafkas.txnLastUpdateTimestamp(),
                 kafkas.clientTransactionVersion(),
-                kafkas.topicPartitions().stream().map(TopicPartition::topic).collect(Collectors.toSet()),
+                Unfinished.of(kafkas),
                 RenewalMark.decode(kafkas.txnStartTimestamp()),
                 EpochBumps.isMarked(kafkas)));
     }
@@ -53,7 +54,7 @@ record Entry(
         TransactionVersion version = old == null ? TransactionVersion.TV_0 : old.version;
         long previousId = old == null ? -1 : old.id.producerId();
         var id = new TransactionalId(newId, previousId, (short) 0, State.EMPTY, version.supportsEpochBump(), null);
-        return new Entry(name, id, timeoutMs, System.currentTimeMillis(), version, Set.of(), renewal, false);
+        return new Entry(name, id, timeoutMs, System.currentTimeMillis(), version, null, renewal, false);
     }
 
     private static State state(TransactionState kafkas) {
@@ -68,7 +69,46 @@ record Entry(
 
     Entry with(TransactionalId changed) {
         boolean stillBumped = bumped && changed.producerEpoch() == id.producerEpoch();
-        return new Entry(name, changed, timeoutMs, updatedMs, version, Set.of(), null, stillBumped);
+        long timeMs = Owners.isMark(updatedMs) ? System.currentTimeMillis() : updatedMs;
+        return new Entry(name, changed, timeoutMs, timeMs, version, null, null, stillBumped);
+    }
+
+    Entry updatedSince(long timeMs) {
+        return new Entry(name, id, timeoutMs, Math.max(timeMs, updatedMs), version, unfinished, renewal, bumped);
+    }
+
+    /** Its transaction, with markers to come in these partitions. An open one is aborted, and its producer fenced. */
+    Entry endingIn(Set<TopicPartition> partitions) {
+        Unfinished was = Objects.requireNonNull(unfinished);
+        short epoch = (short) (was.isDecided() ? id.producerEpoch() : id.producerEpoch() + 1);
+        return new Entry(
+                name,
+                new TransactionalId(
+                        id.producerId(), id.previousProducerId(), epoch, State.ENDING, id.epochPerTransaction(), null),
+                timeoutMs,
+                System.currentTimeMillis(),
+                version,
+                new Unfinished(
+                        was.isDecided() ? was.state() : TransactionState.PREPARE_ABORT,
+                        partitions,
+                        was.startMs(),
+                        was.nextProducerId()),
+                null,
+                false);
+    }
+
+    Set<TopicPartition> partitions() {
+        return unfinished == null ? Set.of() : unfinished.partitions();
+    }
+
+    boolean belongsTo(Link link, LinkView view) {
+        Link owner = Owners.of(view, partitions(), updatedMs);
+        return partitions().stream().anyMatch(partition -> link.spec().coversTopic(partition.topic()))
+                || (owner != null && owner.spec().id().equals(link.spec().id()));
+    }
+
+    boolean beganAfter(Entry idle) {
+        return unfinished != null && unfinished.startMs() >= idle.updatedMs;
     }
 
     /** The ID with the last epoch that its producer is sure to have heard of. */
@@ -82,30 +122,40 @@ record Entry(
                 id.mark());
     }
 
-    /** Only for an idle entry with a mark of either kind. */
     TransactionMetadata toKafkas() {
-        TransactionState state =
-                switch (id.state()) {
-                    case EMPTY -> TransactionState.EMPTY;
-                    case COMMITTED -> TransactionState.COMPLETE_COMMIT;
-                    case ABORTED -> TransactionState.COMPLETE_ABORT;
-                    case OPEN, ENDING -> throw new IllegalStateException("An open transaction never crosses a flip");
-                };
         return new TransactionMetadata(
                 name,
                 id.producerId(),
                 id.previousProducerId(),
-                -1,
+                unfinished == null ? -1 : unfinished.nextProducerId(),
                 id.producerEpoch(),
                 (short) -1,
                 timeoutMs,
-                state,
-                Set.of(),
-                renewal != null
-                        ? renewal.encode()
-                        : Objects.requireNonNull(id.mark()).encode() | (bumped ? Marking.UNHEARD_EPOCH : 0),
+                kafkasState(),
+                partitions(),
+                startTime(),
                 updatedMs,
                 version);
+    }
+
+    private TransactionState kafkasState() {
+        return switch (id.state()) {
+            case EMPTY -> TransactionState.EMPTY;
+            case COMMITTED -> TransactionState.COMPLETE_COMMIT;
+            case ABORTED -> TransactionState.COMPLETE_ABORT;
+            case OPEN, ENDING -> Objects.requireNonNull(unfinished).state();
+        };
+    }
+
+    private long startTime() {
+        Marking mark = id.mark();
+        if (unfinished != null) {
+            return unfinished.startMs();
+        }
+        if (renewal != null) {
+            return renewal.encode();
+        }
+        return mark == null ? -1 : mark.encode() | (bumped ? Marking.UNHEARD_EPOCH : 0);
     }
 
     boolean isRetiredBy(Link link) {

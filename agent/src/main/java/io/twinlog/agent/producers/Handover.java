@@ -1,5 +1,8 @@
 package io.twinlog.agent.producers;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import io.twinlog.core.producers.Unsettled;
+import io.twinlog.agent.producers.Settlement.Terms;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
@@ -44,9 +47,6 @@ import org.slf4j.LoggerFactory;
  * a coordinator that moves needs nothing but that log.
  */
 public final class Handover implements Component {
-    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
-    private static final Field MARKERS = Private.field(TransactionCoordinator.class, "txnMarkerChannelManager");
-    private static final long SHORT_SHADOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final Duration READ_AHEAD_PAUSE = Duration.ofSeconds(1);
     private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -67,17 +67,17 @@ public final class Handover implements Component {
     public Handover(Broker broker) {
         this.broker = broker;
         new ReturningProducers(broker, this).register();
+        broker.provide(Owners.class, new Owners(broker));
         broker.health().register(this::report);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
-            return onEachShard(
-                    shard -> Futures.await(settled(link, shard, call.lossy(), call.abortedProducers())), List::of);
+            Terms terms = new Terms(call.lossy(), call.abortedProducers(), call.keepsTransactions());
+            return onEachShard(shard -> Futures.await(settled(link, shard, terms)), List::of);
         });
         broker.calls().serve(Steps.RetireTransactions.class, Access.NODE, (call, caller) -> {
             broker.service(ProducerNotes.class).note(broker.awaitLink(call.link()));
-            var markers = (TransactionMarkerChannelManager) Private.run(() -> MARKERS.get(Shard.coordinator(broker)));
-            Retirement retirement = new Retirement(broker, markers, broker.awaitLink(call.link()));
-            return onEachShard(retirement::retire, retirement::aborted);
+            Retirement retirement = new Retirement(broker, broker.awaitLink(call.link()));
+            return onEachShard(retirement::retire, retirement::overwritten);
         });
     }
 
@@ -91,21 +91,35 @@ public final class Handover implements Component {
         return view.cuts(link).isPresent();
     }
 
+    /** Whether the shadow may hold open transactions that a coordinator has yet to take over. */
+    boolean mayHoldOpenTransactions(Link link) {
+        return wasPromoted(broker.view(), link)
+                && broker.attachment(link.name(), Unsettled.KEY, Unsettled.class)
+                        .filter(unsettled -> unsettled.generation() == link.generation())
+                        .isPresent();
+    }
+
     /** Makes up, in the background, for a coordinator that may have been offline at the promotion. */
-    boolean isSettled(Link link, String transactionalId) {
-        int partition = Shard.coordinator(broker).partitionFor(transactionalId);
+    boolean isSettled(Link link, int partition) {
+        Terms terms = broker.view()
+                .cuts(link)
+                .map(cuts -> new Terms(cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions()))
+                .orElse(null);
+        if (terms == null) {
+            return false;
+        }
         try {
-            Optional<Cuts> cuts = broker.view().cuts(link);
-            boolean lossy = cuts.map(Cuts::lossy).orElse(true);
-            Set<Long> aborted = cuts.map(Cuts::abortedProducers).orElse(Set.of());
-            CompletableFuture<Void> done = settled(link, Shard.loaded(broker, partition), lossy, aborted);
+            if (terms.keepsTransactions() && !mayHoldOpenTransactions(link)) {
+                return true;
+            }
+            CompletableFuture<Void> done = settled(link, Shard.loaded(broker, partition), terms);
             return done.isDone() && !done.isCompletedExceptionally();
         } catch (NoAnswer e) {
             return false;
         }
     }
 
-    private CompletableFuture<Void> settled(Link link, Shard shard, boolean lossy, Set<Long> aborted) {
+    private CompletableFuture<Void> settled(Link link, Shard shard, Terms terms) {
         int band = link.state().localBand();
         return settlings
                 .compute(
@@ -119,58 +133,9 @@ public final class Handover implements Component {
                                         band,
                                         shard.epoch(),
                                         CompletableFuture.runAsync(
-                                                () -> settle(link, shard, lossy, aborted),
+                                                () -> new Settlement(broker, link, shard, terms).run(shadow(link, shard.index)),
                                                 broker.threads().workers())))
                 .done();
-    }
-
-    private void settle(Link link, Shard shard, boolean lossy, Set<Long> aborted) {
-        Coverage coverage = broker.service(Coverage.class);
-        PartitionId partition = new PartitionId(Shadow.TRANSACTIONS.pointId(), shard.index);
-        ShadowedIds.Contents theirs = readUpToPoint(link, partition, coverage);
-        // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID.
-        boolean exact = !lossy
-                && theirs.whole()
-                && EpochBands.bandOf(shard.epoch()) > EpochBands.bandOf(theirs.coordinatorEpoch());
-        Set<String> names = new HashSet<>(theirs.ids().keySet());
-        shard.entries().stream().filter(entry -> entry.isRetiredBy(link)).forEach(entry -> names.add(entry.name()));
-        shard.replace(names, (name, ours) -> {
-            if (ours != null && !mayReplace(link, ours)) {
-                return null;
-            }
-            ShadowedIds.Logged logged = theirs.ids().get(name);
-            if (logged == null) {
-                // The other cluster never heard of it, so it may have been born in records that a failover lost.
-                return ours == null ? null : ours.with(ours.id().unconfirmed());
-            }
-            Entry last = ours == null || logged.entry().id().supersedes(ours.id()) ? logged.entry() : ours;
-            // The shadow runs on past a switchover's final point too.
-            boolean survived = lossy
-                    ? coverage.coversCommit(
-                            link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch())
-                    : coverage.covers(link, partition, logged.offset(), logged.leaderEpoch());
-            TransactionalId id = exact && survived ? last.id() : last.surelyHeard();
-            return last.with(
-                    aborted.contains(id.producerId()) ? id.abortedByCut(exact, survived) : id.carried(exact, survived));
-        });
-    }
-
-    /** A shadow's new leader shows less than it has for a moment. One that stays short must not block for good. */
-    private ShadowedIds.Contents readUpToPoint(Link link, PartitionId partition, Coverage coverage) {
-        ShadowedIds shadow = shadow(link, partition.index());
-        boolean bounded = !coverage.covers(link, partition, Long.MAX_VALUE - 1, -1);
-        long deadline = System.nanoTime() + SHORT_SHADOW_NANOS;
-        while (bounded && coverage.covers(link, partition, shadow.catchUp(), -1)) {
-            if (System.nanoTime() - deadline > 0) {
-                LOG.warn(
-                        "Transactions shadow {} of link {} ends before the recovery point",
-                        partition.index(),
-                        link.name());
-                return shadow.readAll(false);
-            }
-            LockSupport.parkNanos(RETRY_NANOS);
-        }
-        return shadow.readAll(true);
     }
 
     private void report(Link link, Health.Report report) {
@@ -191,25 +156,21 @@ public final class Handover implements Component {
         });
     }
 
-    /** An ID in use here always stays. Once the link is open, the dormant shadow may be older than other marks too. */
-    private static boolean mayReplace(Link link, Entry ours) {
-        return link.phase() == Phase.PROMOTING ? ours.id().mark() != null : ours.isRetiredBy(link);
-    }
-
     private Steps.Coordinated onEachShard(Consumer<Shard> step, Supplier<List<String>> names) {
         long deadline = System.nanoTime() + STEP_NANOS;
         Set<Integer> done = ConcurrentHashMap.newKeySet();
+        Set<String> obstacles = new ConcurrentSkipListSet<>();
         Futures.await(Futures.all(Shard.led(broker).keySet().stream()
                 .map(index -> CompletableFuture.runAsync(
                         () -> {
                             obstacle(() -> step.accept(Shard.loaded(broker, index)), deadline)
                                     .ifPresentOrElse(
-                                            cause -> LOG.info("A flip waits for a transaction coordinator: {}", cause),
+                                            obstacles::add,
                                             () -> done.add(index));
                         },
                         broker.threads().workers()))
                 .toList()));
-        return new Steps.Coordinated(done, Shard.partitions(broker).size(), names.get());
+        return new Steps.Coordinated(done, Shard.partitions(broker).size(), names.get(), obstacles.stream().findFirst().orElse(null));
     }
 
     /** What still keeps an attempt from succeeding at the deadline. */
@@ -242,6 +203,10 @@ public final class Handover implements Component {
                 broker.links().stream().map(link -> link.spec().id()).toList();
         shadows.keySet().removeIf(key -> !standbyIds.contains(key.link()) || !led.contains(key.partition()));
         settlings.keySet().removeIf(key -> !allIds.contains(key.link()));
+        // An open transaction must time out even if its producer never returns.
+        broker.links().stream()
+                .filter(this::mayHoldOpenTransactions)
+                .forEach(link -> led.forEach(partition -> isSettled(link, partition)));
         for (Link link : standby) {
             // One shadow partition without a leader must not keep the others from being read.
             led.forEach(partition -> obstacle(shadow(link, partition)::catchUp, System.nanoTime()));

@@ -5,75 +5,65 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
-import io.twinlog.core.producers.TransactionalId.State;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import kafka.coordinator.transaction.TransactionMarkerChannelManager;
-import org.apache.kafka.common.requests.TransactionResult;
-import org.apache.kafka.server.common.RequestLocal;
-import org.apache.kafka.server.common.TransactionVersion;
-import scala.runtime.BoxedUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
-/** Ends an old writer's transactions, and marks its transactional IDs as ones that the new writer now speaks for. */
+/**
+ * Marks an old writer's transactional IDs as ones that the new writer now speaks for. The link's unfinished transactions
+ * are overwritten, not ended: after a loss of power each log has lost another tail, and Kafka may never end them. Their
+ * records are truncated or get the new writer's markers, and the group coordinators abort their offsets.
+ */
 final class Retirement {
     private final Broker broker;
-    private final TransactionMarkerChannelManager markers;
     private final Link link;
-    /** What was open, as it was before the abort made it look like an orderly end. */
-    private final Map<String, Entry> aborted = new ConcurrentHashMap<>();
+    private final Set<String> overwritten = ConcurrentHashMap.newKeySet();
 
-    Retirement(Broker broker, TransactionMarkerChannelManager markers, Link link) {
+    /** By partition, the coordinator epoch in which Kafka may still be at work on an entry that was overwritten. */
+    private final Map<Integer, Integer> staleEpochs = new ConcurrentHashMap<>();
+
+    Retirement(Broker broker, Link link) {
         this.broker = broker;
-        this.markers = markers;
         this.link = link;
     }
 
-    List<String> aborted() {
-        return aborted.keySet().stream().sorted().toList();
+    List<String> overwritten() {
+        return overwritten.stream().sorted().toList();
     }
 
-    /** Fails with {@link NoAnswer} until the transactions have ended. */
+    /** Fails with {@link NoAnswer} until it is done. */
     void retire(Shard shard) {
-        List<Entry> entries = shard.entries();
-        List<Entry> open = entries.stream()
-                .filter(entry -> !entry.id().isIdle() && belongs(entry))
-                .toList();
-        if (!open.isEmpty()) {
-            shard.requireEnoughReplicas();
-            open.stream().filter(entry -> entry.id().state() == State.OPEN).forEach(this::abort);
-            broker.server().replicaManager().tryCompleteActions();
-            // Kafka retries a refused completion only when this thread wakes, which without markers takes up to 30 s.
-            markers.wakeup();
-            throw new NoAnswer("transaction " + open.get(0).name() + " has not ended");
+        shard.replace(shard.entries().stream().map(Entry::name).toList(), (name, present) -> retired(shard, present));
+        if (staleEpochs.getOrDefault(shard.index, -1) == shard.epoch()) {
+            throw shard.reload(shard.epoch() + 1);
         }
-        int tag = Marking.tag(link.spec().id());
-        shard.replace(entries.stream().map(Entry::name).toList(), (name, present) -> {
-            if (present == null || !present.id().isIdle()) {
+    }
+
+    private @Nullable Entry retired(Shard shard, @Nullable Entry present) {
+        if (present == null) {
+            return null;
+        }
+        Unfinished transaction = present.unfinished();
+        if (transaction != null) {
+            if (!present.belongsTo(link, broker.view())) {
                 return null;
             }
-            Entry last = present.id().mark() == null ? aborted.getOrDefault(name, present) : present;
-            return last.with(last.id().retired(tag));
-        });
-    }
-
-    /** A transaction with only offsets so far may be the link's, and an abort is always safe. */
-    private boolean belongs(Entry entry) {
-        return entry.topics().stream().anyMatch(link.spec()::coversTopic)
-                || entry.topics().stream().allMatch(Internal::isInternal);
-    }
-
-    private void abort(Entry entry) {
-        aborted.put(entry.name(), entry);
-        // Version 2 raises the epoch, so that the producer cannot go on unawares. The next attempt sees the outcome.
-        Shard.coordinator(broker)
-                .handleEndTransaction(
-                        entry.name(),
-                        entry.id().producerId(),
-                        entry.id().producerEpoch(),
-                        TransactionResult.ABORT,
-                        TransactionVersion.TV_2,
-                        (error, producerId, epoch) -> BoxedUnit.UNIT,
-                        RequestLocal.noCaching());
+            overwritten.add(present.name());
+            if (transaction.isDecided()) {
+                staleEpochs.put(shard.index, shard.epoch());
+            }
+            // One that began before the link did may have records elsewhere, which still need their markers.
+            Set<TopicPartition> elsewhere = transaction.partitions().stream()
+                    .filter(partition -> !link.spec().coversTopic(partition.topic()))
+                    .collect(Collectors.toSet());
+            if (!elsewhere.stream().map(TopicPartition::topic).allMatch(Internal::isInternal)) {
+                return present.endingIn(elsewhere);
+            }
+        }
+        return present.with(present.id().retired(Marking.tag(link.spec().id())));
     }
 }

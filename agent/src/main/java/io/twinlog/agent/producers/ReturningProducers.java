@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.TransactionRequest;
@@ -102,13 +103,15 @@ final class ReturningProducers {
             return entry.id().producerId() != asked.producerId() && receiveAfterRenewal(request, asked, entry);
         }
         boolean newInstance = asked.producerId() < 0;
-        if ((newInstance && entry == null) || !isAuthorized(request, asked)) {
+        boolean firstUse = newInstance && entry == null;
+        if ((firstUse && promoted().stream().noneMatch(handover::mayHoldOpenTransactions))
+                || !isAuthorized(request, asked)) {
             return false;
         }
         if (awaitsSettling(asked.id(), entry)) {
             return fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
         }
-        if (newInstance && request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
+        if (newInstance && !firstUse && request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
             closeIfRetired(found.get().transactionMetadata());
         }
         return !newInstance && receive(request, asked, entry);
@@ -126,16 +129,21 @@ final class ReturningProducers {
             return state.swap().toOption().get() == Errors.COORDINATOR_LOAD_IN_PROGRESS
                     && !promoted().isEmpty();
         }
-        return state.toOption()
-                .get()
-                .map(CoordinatorEpochAndTxnMetadata::transactionMetadata)
-                .exists(kafkas ->
-                        Marking.decode(kafkas.txnStartTimestamp()) != null && awaitsSettling(name, Entry.of(kafkas)));
+        Option<CoordinatorEpochAndTxnMetadata> found = state.toOption().get();
+        if (found.isEmpty()) {
+            return awaitsSettling(name, null);
+        }
+        TransactionMetadata kafkas = found.get().transactionMetadata();
+        return Marking.decode(kafkas.txnStartTimestamp()) != null && awaitsSettling(name, Entry.of(kafkas));
     }
 
     private boolean awaitsSettling(String name, @Nullable Entry entry) {
-        return promoted().stream()
-                .anyMatch(link -> (entry == null || entry.isRetiredBy(link)) && !handover.isSettled(link, name));
+        int partition = Shard.coordinator(broker).partitionFor(name);
+        LinkView view = broker.view();
+        return view.links().stream()
+                .filter(link -> link.phase() == Phase.PROMOTING || Handover.wasPromoted(view, link))
+                .filter(link -> entry == null || entry.isRetiredBy(link) || handover.mayHoldOpenTransactions(link))
+                .anyMatch(link -> !handover.isSettled(link, partition));
     }
 
     private List<Link> promoted() {
@@ -343,10 +351,7 @@ final class ReturningProducers {
     }
 
     private boolean isAuthorized(Request request, TransactionRequest asked) {
-        return broker.requests()
-                .apis()
-                .authHelper()
-                .authorize(request.context(), AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, asked.id());
+        return Shard.mayWrite(broker, request, asked.id());
     }
 
     private boolean give(Request request, long producerId, short epoch) {

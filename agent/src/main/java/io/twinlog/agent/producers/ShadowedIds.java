@@ -1,5 +1,7 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.producers.TransactionalId.State;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LogTail;
 import io.twinlog.core.link.Link;
@@ -17,7 +19,8 @@ final class ShadowedIds {
     private final Map<String, Logged> latest = new HashMap<>();
     private int coordinatorEpoch = -1;
 
-    record Logged(Entry entry, long offset, int leaderEpoch) {}
+    /** @param decision the entry before it, if this one completes a transaction */
+    record Logged(Entry entry, long offset, int leaderEpoch, @Nullable Entry decision) {}
 
     /**
      * @param whole whether it reaches the recovery point
@@ -54,9 +57,13 @@ final class ShadowedIds {
         for (Record record : batch) {
             TransactionLog.ReadResult read = TransactionLog.read(record.key(), record.value());
             if (read instanceof TransactionLog.TxnRecord found) {
-                latest.put(
-                        found.transactionId(),
-                        new Logged(Entry.of(found.metadata()), record.offset(), coordinatorEpoch));
+                Entry entry = Entry.of(found.metadata());
+                Logged before = latest.get(entry.name());
+                boolean completes = before != null
+                        && before.entry().id().state() == State.ENDING
+                        && (entry.id().state() == State.COMMITTED || entry.id().state() == State.ABORTED);
+                Entry decision = before != null && completes ? before.entry() : null;
+                latest.put(entry.name(), new Logged(entry, record.offset(), coordinatorEpoch, decision));
             } else if (read instanceof TransactionLog.TxnTombstone expired) {
                 latest.remove(expired.transactionId());
             }

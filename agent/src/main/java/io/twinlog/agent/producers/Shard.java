@@ -1,5 +1,19 @@
 package io.twinlog.agent.producers;
 
+import org.apache.kafka.common.requests.TransactionResult;
+import kafka.coordinator.transaction.TransactionMarkerChannelManager;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Store;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.network.Request;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Private;
+import java.lang.reflect.Field;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LocalAppend;
 import io.twinlog.core.Futures;
@@ -31,7 +45,12 @@ import scala.Option;
 
 /** One loaded partition of this broker's transaction coordinator, in one coordinator epoch. */
 final class Shard {
+    private static final Field MARKERS = Private.field(TransactionCoordinator.class, "txnMarkerChannelManager");
     private static final int MAX_BATCH_RECORDS = 500;
+
+    /** An open transaction lists its partitions, and the topic's limit on a batch is 1 MB by default. */
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
 
     final int index;
@@ -39,7 +58,7 @@ final class Shard {
     private final TxnMetadataCacheEntry cache;
 
     /** @param old null if Kafka had no entry, and {@code fresh} holds the place */
-    private record Swap(@Nullable TransactionMetadata old, TransactionMetadata fresh) {}
+    private record Swap(@Nullable TransactionMetadata old, TransactionMetadata fresh, SimpleRecord record) {}
 
     private Shard(Broker broker, int index, TxnMetadataCacheEntry cache) {
         this.broker = broker;
@@ -79,14 +98,29 @@ final class Shard {
         return new Shard(broker, index, cache.get());
     }
 
+    static boolean mayWrite(Broker broker, Request request, String transactionalId) {
+        return broker.requests()
+                .apis()
+                .authHelper()
+                .authorize(request.context(), AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, transactionalId);
+    }
+
+    /** Raises the coordinator epoch, so that Kafka drops what it has under way and loads the log again. */
+    NoAnswer reload(int lowestEpoch) {
+        TopicIdPartition log = broker.server().replicaManager().topicIdPartition(log());
+        Store.Bump bump = new Store.Bump(new PartitionId(LinkView.id(log.topicId()), index), epoch(), lowestEpoch);
+        broker.network().await(Address.CONTROLLER, new Store.BumpEpochs(List.of(bump)), WRITE_TIMEOUT);
+        return new NoAnswer("transaction coordinator " + index + " is loading again");
+    }
+
     int epoch() {
         return cache.coordinatorEpoch();
     }
 
     /** Kafka logs an error for each write that it refuses, and the steps retry quickly. */
-    void requireEnoughReplicas() {
+    private void requireEnoughReplicas() {
         if (broker.server().replicaManager().onlinePartition(log()).exists(Partition::isUnderMinIsr)) {
-            throw new NoAnswer(log() + " has too few replicas in sync");
+            throw new NoAnswer(log() + " has too few replicas in sync; start the brokers that hold it");
         }
     }
 
@@ -108,10 +142,14 @@ final class Shard {
     void replace(Collection<String> names, BiFunction<String, @Nullable Entry, @Nullable Entry> change) {
         List<Swap> swaps = new ArrayList<>();
         try {
+            int bytes = 0;
             for (String name : names) {
-                reserve(name, change).ifPresent(swaps::add);
-                if (swaps.size() == MAX_BATCH_RECORDS) {
+                Optional<Swap> swap = reserve(name, change);
+                swap.ifPresent(swaps::add);
+                bytes += swap.map(one -> one.record().value().remaining()).orElse(0);
+                if (swaps.size() == MAX_BATCH_RECORDS || bytes >= MAX_BATCH_BYTES) {
                     commit(swaps);
+                    bytes = 0;
                 }
             }
             commit(swaps);
@@ -133,7 +171,7 @@ final class Shard {
             if (cache.metadataPerTransactionalId().putIfAbsent(name, fresh) != null) {
                 throw new NoAnswer("transactional ID " + name + " is changing");
             }
-            return Optional.of(new Swap(null, fresh));
+            return Optional.of(swap(null, fresh));
         }
         return old.inLock(() -> {
             Entry present = Entry.of(old);
@@ -141,13 +179,45 @@ final class Shard {
             if (changed == null || changed.equals(present)) {
                 return Optional.empty();
             }
-            if (old.pendingTransitionInProgress()) {
+            // A decided transaction is pending until its last marker has landed, which may be never.
+            if (old.pendingTransitionInProgress() && !isDecided(old)) {
                 throw new NoAnswer("transactional ID " + name + " is changing");
             }
-            Swap swap = new Swap(old, changed.toKafkas());
-            old.pendingState(Optional.of(old.state()));
+            Swap swap = swap(old, changed.toKafkas());
+            if (!isDecided(old)) {
+                old.pendingState(Optional.of(old.state()));
+            }
             return Optional.of(swap);
         });
+    }
+
+    private Swap swap(@Nullable TransactionMetadata old, TransactionMetadata fresh) {
+        TransactionVersion level = coordinator(broker).transactionManager().transactionVersionLevel();
+        return new Swap(
+                old,
+                fresh,
+                new SimpleRecord(
+                        System.currentTimeMillis(),
+                        TransactionLog.keyToBytes(fresh.transactionalId()),
+                        TransactionLog.valueToBytes(fresh.prepareNoTransit(), level)));
+    }
+
+    private static boolean isDecided(TransactionMetadata kafkas) {
+        return kafkas.state() == TransactionState.PREPARE_COMMIT || kafkas.state() == TransactionState.PREPARE_ABORT;
+    }
+
+    /** A decided transaction is resumed, as when Kafka loads it. */
+    private void install(TransactionMetadata fresh) {
+        TxnTransitMetadata completion = fresh.inLock(() -> {
+            fresh.pendingState(Optional.empty());
+            return isDecided(fresh) ? fresh.prepareComplete(System.currentTimeMillis()) : null;
+        });
+        cache.metadataPerTransactionalId().put(fresh.transactionalId(), fresh);
+        if (completion != null) {
+            var markers = (TransactionMarkerChannelManager) Private.run(() -> MARKERS.get(coordinator(broker)));
+            boolean commit = fresh.state() == TransactionState.PREPARE_COMMIT;
+            markers.addTxnMarkersToSend(epoch(), TransactionResult.forId(commit), fresh, completion);
+        }
     }
 
     private void commit(List<Swap> swaps) {
@@ -155,23 +225,13 @@ final class Shard {
             return;
         }
         requireEnoughReplicas();
-        TransactionVersion level = coordinator(broker).transactionManager().transactionVersionLevel();
-        SimpleRecord[] records = swaps.stream()
-                .map(Swap::fresh)
-                .map(fresh -> new SimpleRecord(
-                        System.currentTimeMillis(),
-                        TransactionLog.keyToBytes(fresh.transactionalId()),
-                        TransactionLog.valueToBytes(fresh.prepareNoTransit(), level)))
-                .toArray(SimpleRecord[]::new);
+        SimpleRecord[] records = swaps.stream().map(Swap::record).toArray(SimpleRecord[]::new);
         Futures.await(LocalAppend.replicated(
                 broker,
                 broker.server().replicaManager().topicIdPartition(log()),
                 MemoryRecords.withRecords(Compression.NONE, records),
                 WRITE_TIMEOUT));
-        for (Swap swap : swaps) {
-            release(swap.fresh());
-            cache.metadataPerTransactionalId().put(swap.fresh().transactionalId(), swap.fresh());
-        }
+        swaps.forEach(swap -> install(swap.fresh()));
         swaps.clear();
         if (loaded(broker, index).cache != cache) {
             throw new NoAnswer("transaction coordinator " + index + " was loaded again");
@@ -181,7 +241,7 @@ final class Shard {
     private void cancel(Swap swap) {
         if (swap.old() == null) {
             cache.metadataPerTransactionalId().remove(swap.fresh().transactionalId());
-        } else {
+        } else if (!isDecided(swap.old())) {
             release(swap.old());
         }
     }

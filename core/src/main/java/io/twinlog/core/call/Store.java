@@ -59,6 +59,13 @@ public interface Store {
     /** Raises leader epochs by one, so that readers notice a truncation. Skips a partition whose epoch has moved on. */
     record BumpEpochs(List<Bump> partitions) implements Call<Done> {}
 
-    /** @param partition with the local topic ID, also for a shadow */
-    record Bump(PartitionId partition, int fromLeaderEpoch) {}
+    /**
+     * @param partition with the local topic ID, also for a shadow
+     * @param atLeast raises a transaction coordinator's epoch further, above the other cluster's
+     */
+    record Bump(PartitionId partition, int fromLeaderEpoch, int atLeast) {
+        public Bump(PartitionId partition, int fromLeaderEpoch) {
+            this(partition, fromLeaderEpoch, 0);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
@@ -70,6 +71,13 @@ final class Logbook {
 
     Logbook cuts(Cuts cuts) {
         attachments.put(Cuts.KEY, Json.write(cuts));
+        return this;
+    }
+
+    Logbook unsettled(boolean transactionsWait, int generation) {
+        if (transactionsWait) {
+            attachments.put(Unsettled.KEY, Json.write(new Unsettled(generation)));
+        }
         return this;
     }
 

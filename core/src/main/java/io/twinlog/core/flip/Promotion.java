@@ -36,6 +36,8 @@ final class Promotion {
     private final Job job;
     private final Link link;
     private final Findings found = new Findings();
+    private boolean transactionsSettled;
+    private boolean transactionsWait;
 
     Promotion(Job job) {
         this.job = job;
@@ -140,10 +142,15 @@ final class Promotion {
     private CompletableFuture<Cuts> settle(Cuts cuts) {
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
                 link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
-        return settleGroups(cuts)
-                .thenCombine(
-                        briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, transactions, ended -> {})),
-                        (one, other) -> cuts);
+        Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, transactions, ended -> {});
+        Supplier<CompletableFuture<Done>> noted = () -> round.get().thenApply(all -> {
+            transactionsSettled = true;
+            return all;
+        });
+        return settleGroups(cuts).thenCombine(briefly(job.sleep(PATIENCE), noted), (one, other) -> {
+            transactionsWait = cuts.keepsTransactions() && !transactionsSettled;
+            return cuts;
+        });
     }
 
     private CompletableFuture<Done> settleGroups(Cuts cuts) {
@@ -164,6 +171,7 @@ final class Promotion {
                         move,
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
+.unsettled(transactionsWait, cuts.generation())
                                 .report(report.withPhases(phases), slices)
                                 .attachments())));
     }

@@ -87,7 +87,7 @@ final class Rejoin {
                         () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(at), Site.LONG))
                 .thenCompose(raised -> job.phase(
                         "retire_transactions",
-                        "ending old transactions",
+                        "overwriting old transactions",
                         Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {})));
     }
 

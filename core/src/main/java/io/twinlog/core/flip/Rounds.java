@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import java.util.Optional;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
@@ -79,12 +80,21 @@ final class Rounds {
             Site site, Call<Steps.Coordinated> step, Consumer<List<String>> names) {
         Set<Integer> done = new HashSet<>();
         AtomicInteger total = new AtomicInteger();
+        Set<String> obstacles = new TreeSet<>();
         Consumer<Steps.Coordinated> collect = answer -> {
+            Optional.ofNullable(answer.obstacle()).ifPresent(obstacles::add);
             done.addAll(answer.done());
             names.accept(answer.names());
             total.accumulateAndGet(answer.total(), Math::max);
         };
-        return () -> ask(site, step, Site.LONG, collect, () -> done.size() >= total.get());
+        return () -> {
+            obstacles.clear();
+            return ask(site, step, Site.LONG, collect, () -> done.size() >= total.get())
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            obstacles.isEmpty()
+                                    ? failure
+                                    : new NoAnswer(obstacles.iterator().next())));
+        };
     }
 
     static Set<PartitionId> partitions(Site site, Link link) {

@@ -9,7 +9,7 @@ import java.util.Set;
  * @param generation the generation that begins here
  * @param lossy whether records may have been lost: true after a failover
  * @param pending partitions that could not be cut yet, and stay closed
- * @param abortedProducers the producer IDs whose epochs the cuts' markers have fenced
+ * @param abortedProducers the producer IDs whose transactions the cuts have aborted
  * @param keepsTransactions whether the transactions that were open at the cut go on; otherwise the cut aborted them
  */
 public record Cuts(

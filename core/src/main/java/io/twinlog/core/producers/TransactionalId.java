@@ -53,7 +53,6 @@ public record TransactionalId(
             Interruption earlier = mark.interruption();
             return closed(new Interruption(earlier.liveFrom(), earlier.committed(), earlier.anyProducer() || !exact));
         }
-        // An old writer ends its transactions without markers once it has handed over, and the shadow may show that.
         if (exact && survived && isIdle()) {
             return with(new Marking(Marking.CARRIED, null));
         }
@@ -65,7 +64,7 @@ public record TransactionalId(
     }
 
     /**
-     * As {@link #carried}, for a producer whose epoch a marker of the cut has fenced, whatever this entry shows. Under one
+     * As {@link #carried}, for a producer whose transaction the cut has aborted, whatever this entry shows. Under one
      * epoch, the aborted transaction came after any that survived, and a commit can only be meant for it.
      */
     public TransactionalId abortedByCut(boolean exact, boolean survived) {
@@ -90,8 +89,22 @@ public record TransactionalId(
         return (interruption == null ? this : closed(interruption)).with(new Marking(linkTag, interruption));
     }
 
-    /** Whether this entry of the other cluster's says more than a marked one that this cluster has kept. */
-    public boolean supersedes(TransactionalId kept) {
+    /** This interrupted entry, given back to a producer that has aborted and goes on as it was. */
+    public TransactionalId restored(short clientEpoch) {
+        return new TransactionalId(producerId, previousProducerId, clientEpoch, State.ABORTED, false, null);
+    }
+
+    /**
+     * Whether this entry of the other cluster's says more than a marked one that this cluster has kept.
+     *
+     * @param handedOver whether this cluster set the kept one aside for the link that now returns
+     */
+    public boolean supersedes(TransactionalId kept, boolean handedOver) {
+        // The kept one is an exact copy of an earlier state of this one, or was unfinished when the link left.
+        Marking keptMark = Objects.requireNonNull(kept.mark);
+        if (keptMark.interruption() == null ? keptMark.retiredBy() == Marking.CARRIED : handedOver) {
+            return true;
+        }
         // Another link's flip marks all idle IDs, also those that have gone on since they were last carried.
         return mark == null
                 || (mark.retiredBy() == Marking.CARRIED && mark.interruption() != null)

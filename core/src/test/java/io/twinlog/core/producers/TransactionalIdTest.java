@@ -87,9 +87,9 @@ class TransactionalIdTest {
         TransactionalId kept = entry(5, State.COMMITTED, true).carried(true, true);
         TransactionalId ahead = entry(6, State.COMMITTED, true).retired(1);
 
-        assertThat(ahead.supersedes(kept)).isTrue();
-        assertThat(kept.retired(1).supersedes(ahead)).isFalse();
-        assertThat(ahead.supersedes(kept.carried(false, true))).isFalse();
+        assertThat(ahead.supersedes(kept, true)).isTrue();
+        assertThat(kept.retired(1).supersedes(ahead, true)).isFalse();
+        assertThat(ahead.supersedes(kept.carried(false, true), false)).isFalse();
     }
 
     @Test

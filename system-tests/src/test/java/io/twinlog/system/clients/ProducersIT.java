@@ -198,7 +198,7 @@ class ProducersIT {
 
     @Test
     @Order(5)
-    void atASwitchoverOnlyAnOpenTransactionAborts() {
+    void aSwitchoverAbortsNothing() {
         zombie = transactor("twice");
         sleeper = transactor("twice");
         KafkaProducer<String, String> idle = transactor("idle");
@@ -219,9 +219,10 @@ class ProducersIT {
         // A standby's epochs are above the writer's: a client that heard one would never move.
         assertThat(parked.currentLeader().leaderEpoch()).isEqualTo(-1);
         commit(idle, "idle after");
-        assertAbortsAndGoesOn(open, "open after");
+        send(open, TRANSFERS, "open after");
+        open.commitTransaction();
         assertThat(transfers(WEST, "open after"))
-                .containsExactly("sleeper before", "idle before", "idle after", "open after");
+                .containsExactly("sleeper before", "idle before", "open, first half", "idle after", "open after");
     }
 
     @Test

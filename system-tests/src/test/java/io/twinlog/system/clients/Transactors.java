@@ -18,14 +18,21 @@ final class Transactors implements AutoCloseable {
     private static final int MOST_ABORTS = 2;
 
     private final Sandbox sandbox;
+    private final Map<String, Object> more;
     private final List<KafkaProducer<String, String>> all = new ArrayList<>();
 
     Transactors(Sandbox sandbox) {
+        this(sandbox, Map.of());
+    }
+
+    Transactors(Sandbox sandbox, Map<String, Object> more) {
         this.sandbox = sandbox;
+        this.more = more;
     }
 
     KafkaProducer<String, String> start(String transactionalId, int protocol) throws ReflectiveOperationException {
         Map<String, Object> settings = new HashMap<>(sandbox.clientSettings(sandbox.clients()));
+        settings.putAll(more);
         settings.put("transactional.id", transactionalId);
         var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
         all.add(producer);

@@ -121,7 +121,7 @@ class UnluckyProducersIT {
         sandbox.awaitPromotable(WEST);
         assertThat(west.produce(SEQUENCES, NEW_OTHER, 0, -1).errorCode()).isNotZero();
 
-        sandbox.twinlog(WEST, "switchover");
+        sandbox.twinlog(WEST, "switchover", "--abort-open-transactions");
 
         commitAfterFlip(stuck, TRANSFERS, "stuck after");
         assertThat(awaitTransfer(WEST, "stuck after")).containsExactly("stuck before", "stuck after");
@@ -236,7 +236,7 @@ class UnluckyProducersIT {
         commit(transactors.start(neighbour, 2), TRANSFERS, "neighbour");
         awaitTransfer(EAST, "neighbour");
         placeCoordinator(OFFLINE, List.of(103));
-        place(shadowOfAnotherCoordinator(), List.of(103));
+        east.place(shadowOfAnotherCoordinator(), List.of(103));
         sandbox.stop(LAST_BROKER);
         sandbox.awaitPromotable(EAST);
         sandbox.cut(WEST, EAST);
@@ -374,7 +374,7 @@ class UnluckyProducersIT {
     }
 
     private void placeCoordinator(String id, List<Integer> brokers) {
-        place(east.transactionLog(id), brokers);
+        east.place(east.transactionLog(id), brokers);
     }
 
     private TopicPartition shadowOfAnotherCoordinator() {
@@ -386,18 +386,6 @@ class UnluckyProducersIT {
                     .findFirst()
                     .orElseThrow();
             return new TopicPartition(shadow, east.transactionLog(OFFLINE).partition() == 0 ? 1 : 0);
-        }
-    }
-
-    private void place(TopicPartition partition, List<Integer> brokers) {
-        try (Admin admin = admin(EAST)) {
-            var replicas = Optional.of(new NewPartitionReassignment(brokers));
-            get(admin.alterPartitionReassignments(Map.of(partition, replicas)).all());
-            Await.until(
-                    LIMIT,
-                    () -> get(admin.listPartitionReassignments().reassignments())
-                            .isEmpty(),
-                    () -> partition + " has not moved");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.system.clients;
 
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -245,6 +246,15 @@ final class Wire implements AutoCloseable {
                 .partitions()
                 .size();
         return new TopicPartition(topic, Utils.abs(transactionalId.hashCode()) % count);
+    }
+
+    void place(TopicPartition partition, List<Integer> brokers) {
+        var replicas = Optional.of(new NewPartitionReassignment(brokers));
+        get(admin.alterPartitionReassignments(Map.of(partition, replicas)).all());
+        Await.until(
+                TIMEOUT.multipliedBy(2),
+                () -> get(admin.listPartitionReassignments().reassignments()).isEmpty(),
+                () -> partition + " has not moved");
     }
 
     /** Leaves a Fetch waiting at the end of partition 0, on a following listener, while something else happens. */

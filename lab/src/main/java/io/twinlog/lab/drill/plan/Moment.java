@@ -8,7 +8,6 @@ import java.util.Locale;
 /** When in a command a fault strikes: as the command is given, as one of its steps begins, or at a change of phase. */
 public enum Moment {
     START,
-    DRAIN,
     FENCE,
     FINAL_POINT,
     CATCH_UP,
@@ -31,7 +30,7 @@ public enum Moment {
     public static List<Moment> of(Step step) {
         List<Moment> moments = new ArrayList<>(List.of(START));
         if (step == Step.SWITCHOVER) {
-            moments.addAll(EnumSet.range(DRAIN, CATCH_UP));
+            moments.addAll(EnumSet.range(FENCE, CATCH_UP));
             moments.addAll(EnumSet.range(CUT, ARMING));
         } else {
             moments.addAll(step == Step.REJOIN ? EnumSet.range(RAISE_EPOCHS, ARMING) : EnumSet.range(SEAL, OPENED));
