@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.lab.Await;
+import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -81,6 +81,7 @@ class CrossingTransactionsIT {
                     .all());
         }
         sandbox.link("--topics=linked.*", "--groups=linked.*");
+        sandbox.createLink("other", EAST, "--topics=other", "--groups=other");
         commit(producer("filler", 2), INPUT.topic(), "input");
     }
 
@@ -88,6 +89,30 @@ class CrossingTransactionsIT {
     void stop() {
         Optional.ofNullable(transactors).ifPresent(Transactors::close);
         Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
+    }
+
+    @Test
+    @Order(0)
+    void anotherLinksFlipsLeaveItAloneAndItsMarkersAreTakenAfterThem() {
+        for (int protocol : PROTOCOLS) {
+            begin("patient-" + protocol, protocol);
+        }
+        // The last of these leaves the writer of "main" in the higher band.
+        for (String cluster : List.of(standby(), writer, standby())) {
+            sandbox.twinlog(cluster, "switchover", "--link=other");
+        }
+        for (int protocol : PROTOCOLS) {
+            finish("patient-" + protocol);
+            producers.get("patient-" + protocol).beginTransaction();
+            send(producers.get("patient-" + protocol), DEBITS, "later-" + protocol);
+        }
+        switchOver();
+
+        for (int protocol : PROTOCOLS) {
+            producers.get("patient-" + protocol).commitTransaction();
+            assertThat(offset("patient-" + protocol)).isEqualTo(1);
+        }
+        assertThat(awaitValue(writer, DEBITS, "later-2")).contains("patient-1", "patient-2", "later-1");
     }
 
     @Test
@@ -109,7 +134,7 @@ class CrossingTransactionsIT {
                 .usingRecursiveComparison()
                 .ignoringFields("coordinatorId")
                 .isEqualTo(before);
-        assertThat(values(writer, DEBITS)).isEmpty();
+        assertThat(values(writer, DEBITS)).doesNotContain("crosses-1", "crosses-2");
         for (int protocol : PROTOCOLS) {
             finish("crosses-" + protocol);
             producers.get("aborts-" + protocol).abortTransaction();
@@ -142,6 +167,7 @@ class CrossingTransactionsIT {
         for (String cluster : List.of(EAST, WEST)) {
             for (String topic : List.of(DEBITS, CREDITS)) {
                 assertThat(awaitValue(cluster, topic, "returns-2"))
+                        .filteredOn(value -> !value.startsWith("patient") && !value.startsWith("later"))
                         .containsExactlyInAnyOrder("crosses-1", "crosses-2", "returns-1", "returns-2");
             }
         }
@@ -172,9 +198,8 @@ class CrossingTransactionsIT {
     void aZombieStaysFencedAndAnAbandonedTransactionTimesOut() throws Exception {
         KafkaProducer<String, String> zombie = producer("twice", 2);
         begin("twice", 2);
-        try (Transactors brief = new Transactors(sandbox, Map.of("transaction.timeout.ms", 12_000))) {
+        try (Transactors brief = new Transactors(sandbox, Map.of("transaction.timeout.ms", 20_000))) {
             KafkaProducer<String, String> abandoned = brief.start("abandoned", 2);
-            sandbox.awaitPromotable(standby());
             abandoned.beginTransaction();
             send(abandoned, DEBITS, "abandoned");
             switchOver();
@@ -190,39 +215,6 @@ class CrossingTransactionsIT {
 
     @Test
     @Order(5)
-    void anotherLinksFlipsLeaveItAloneAndItsMarkersAreTakenAfterThem() {
-        sandbox.twinlog(
-                writer,
-                "link",
-                "create",
-                "--link=other",
-                "--topics=other",
-                "--groups=other",
-                "--peer=" + sandbox.cluster(standby()).peer(),
-                "--witness=" + sandbox.witnessUrl());
-        for (int protocol : PROTOCOLS) {
-            begin("patient-" + protocol, protocol);
-        }
-        // The last of these leaves the writer of "main" in the higher band.
-        for (String cluster : List.of(standby(), writer, standby())) {
-            sandbox.twinlog(cluster, "switchover", "--link=other");
-        }
-        for (int protocol : PROTOCOLS) {
-            finish("patient-" + protocol);
-            producers.get("patient-" + protocol).beginTransaction();
-            send(producers.get("patient-" + protocol), DEBITS, "later-" + protocol);
-        }
-        switchOver();
-
-        for (int protocol : PROTOCOLS) {
-            producers.get("patient-" + protocol).commitTransaction();
-            assertThat(offset("patient-" + protocol)).isEqualTo(1);
-        }
-        assertThat(awaitValue(writer, DEBITS, "later-2")).contains("patient-1", "patient-2", "later-1");
-    }
-
-    @Test
-    @Order(6)
     void theOperatorMayAbortWhatIsOpenInstead() {
         for (int protocol : PROTOCOLS) {
             begin("cut-" + protocol, protocol);
@@ -249,7 +241,7 @@ class CrossingTransactionsIT {
     }
 
     @Test
-    @Order(7)
+    @Order(6)
     void aCoordinatorThatMissedTheSwitchoverTakesItsTransactionsOverLater() {
         begin("late", 2);
         String next = standby();
