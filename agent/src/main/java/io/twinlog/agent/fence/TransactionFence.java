@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import java.util.Collections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a link's transactions from beginning or ending on a cluster that does not write it. */
 final class TransactionFence {
+    private static final Set<Errors> SENDING_AWAY =
+            Set.of(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE, Errors.POLICY_VIOLATION);
+
     private final Broker broker;
     private final Fence fence;
     private final Listeners listeners;
@@ -88,7 +92,7 @@ final class TransactionFence {
 
     /** Unlike a write, a coordinator's record may lie beyond the final point, so only the writer's answers count. */
     private AbstractResponse answered(Request request, AbstractResponse response) {
-        return closedLink(request) != null && !response.errorCounts().containsKey(Errors.POLICY_VIOLATION)
+        return closedLink(request) != null && Collections.disjoint(response.errorCounts().keySet(), SENDING_AWAY)
                 ? request.body().getErrorResponse(0, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
                 : response;
     }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import java.util.regex.Pattern;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -35,6 +36,12 @@ public final class AbortableErrors {
     /** Java producers send no later version of Produce under transaction version 1. */
     private static final short LAST_OLD_PRODUCE = 11;
 
+    private static final short PRODUCE_KNOWS_ABORTABLE = 11;
+    private static final short OFFSETS_KNOW_ABORTABLE = 4;
+    private static final short INIT_KNOWS_FENCED = 4;
+    private static final short END_KNOWS_FENCED = 2;
+    private static final Pattern BEFORE_JAVA_4 = Pattern.compile("[23]\\.");
+
     private final Broker broker;
 
     AbortableErrors(Broker broker) {
@@ -44,6 +51,24 @@ public final class AbortableErrors {
     void register() {
         broker.requests().after(ApiKeys.PRODUCE, this::produced);
         broker.requests().after(ApiKeys.TXN_OFFSET_COMMIT, this::committed);
+    }
+
+    /**
+     * After this a client of transaction version 1 aborts and takes a new ID. Java's throws "unknown producer" as a kind of
+     * "out of order", which its documented loop takes as fatal, but from 4.0 on it dies of the other error.
+     */
+    static Errors lostIdentity(Request request) {
+        String version = request.context().clientInformation.softwareVersion();
+        return SequenceGaps.isJava(request.context())
+                        && BEFORE_JAVA_4.matcher(version).lookingAt()
+                ? Errors.INVALID_PRODUCER_ID_MAPPING
+                : Errors.UNKNOWN_PRODUCER_ID;
+    }
+
+    /** For InitProducerId and EndTxn. */
+    static Errors fenced(Request request) {
+        short knownFrom = request.header().apiKey() == ApiKeys.END_TXN ? END_KNOWS_FENCED : INIT_KNOWS_FENCED;
+        return request.header().apiVersion() >= knownFrom ? Errors.PRODUCER_FENCED : Errors.INVALID_PRODUCER_EPOCH;
     }
 
     /** Kafka Streams rebuilds its tasks and goes on when it is fenced, but stops when it is asked to abort. */
@@ -82,7 +107,7 @@ public final class AbortableErrors {
                 Link link = softer == null ? null : view.linkOfTopic(Acknowledgements.topicName(view, topic));
                 if (isClosed(link)) {
                     partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()).setErrorMessage(null);
-                } else if (softer != null && softens(request, link)) {
+                } else if (softer != null && softens(request)) {
                     partition.setErrorCode(softer.code()).setErrorMessage(null);
                     softened = true;
                 }
@@ -96,7 +121,8 @@ public final class AbortableErrors {
 
     /** "Out of order" ends librdkafka, which after "unknown producer" aborts and numbers its batches anew. */
     private static @Nullable Errors softer(Request request, short error) {
-        if (error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code() && !SequenceGaps.isJava(request.context())) {
+        boolean outdated = isFatal(error) && request.header().apiVersion() < PRODUCE_KNOWS_ABORTABLE;
+        if ((outdated || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code()) && !SequenceGaps.isJava(request.context())) {
             return Errors.UNKNOWN_PRODUCER_ID;
         }
         return isFatal(error) ? Errors.TRANSACTION_ABORTABLE : null;
@@ -109,8 +135,10 @@ public final class AbortableErrors {
                 Link link = isFatal(partition.errorCode()) ? broker.view().linkOfGroup(group) : null;
                 if (isClosed(link)) {
                     partition.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-                } else if (softens(request, link)) {
-                    partition.setErrorCode(Errors.TRANSACTION_ABORTABLE.code());
+                } else if (isFatal(partition.errorCode()) && softens(request)) {
+                    // Older clients abort after only a few errors, and die of one that they do not know.
+                    boolean known = request.header().apiVersion() >= OFFSETS_KNOW_ABORTABLE;
+                    partition.setErrorCode((known ? Errors.TRANSACTION_ABORTABLE : Errors.ILLEGAL_GENERATION).code());
                 }
             }
         }
@@ -126,7 +154,9 @@ public final class AbortableErrors {
         return FATAL.contains(Errors.forCode(error));
     }
 
-    private boolean softens(Request request, @Nullable Link link) {
-        return link != null && !prefersFencing(request) && Handover.wasPromoted(broker.view(), link);
+    /** Also for unlinked topics, since a transactional ID belongs to no link. */
+    private boolean softens(Request request) {
+        LinkView view = broker.view();
+        return !prefersFencing(request) && view.links().stream().anyMatch(link -> Handover.wasPromoted(view, link));
     }
 }

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.metadata.PartitionRegistration;
 
 /**
- * Keeps account of the commits that a new writer cannot judge. It notes each before it confirms it, and at the rejoin the
+ * Keeps account of the commits that a new writer cannot judge. It notes each before it answers, and at the rejoin the
  * old writer's coordinators, which know whether the producer had gone on, name those that were lost.
  */
 final class DoubtfulCommits {
@@ -56,8 +56,8 @@ final class DoubtfulCommits {
                                 link.name(),
                                 link.generation(),
                                 KIND,
-                                "Confirmed a commit of " + survivor.name()
-                                        + " from before the flip; the rejoin will show if it was a lost transaction's.",
+                                "Fenced " + survivor.name()
+                                        + ", whose commit from before the flip may or may not have survived; the rejoin will show which.",
                                 List.of(),
                                 null,
                                 List.of(),

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.link.Link;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.sync.FalseRetries;
@@ -53,6 +54,21 @@ public final class LateRetries implements Component {
         return broker.view().linkOfTopic(log.topicPartition().topic()) == null
                 ? Optional.empty()
                 : broker.service(LateRetries.class).find(log, last, sent);
+    }
+
+    /** A client that numbers its batches anew after an abort must not have one taken for a batch that the cut aborted. */
+    public static Optional<BatchMetadata> confirm(ProducerStateEntry last, RecordBatch sent, BatchMetadata stored) {
+        Broker broker = Broker.running();
+        if (broker == null
+                || !sent.isTransactional()
+                || stored.firstOffset() >= last.currentTxnFirstOffset().orElse(Long.MAX_VALUE)) {
+            return Optional.of(stored);
+        }
+        UnifiedLog log = FalseRetries.appendedLog();
+        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+        return link != null && SequenceGaps.bandAt(log, stored.lastOffset()) < link.generation()
+                ? Optional.empty()
+                : Optional.of(stored);
     }
 
     /** Runs under the log's lock, so the search is made elsewhere and a later retry gets its outcome. */

@@ -7,7 +7,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.BatchMetadata;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 
-/** Asks {@link LateRetries} about a batch that is not among those that Kafka remembers. */
+/** Asks {@link LateRetries} whether a batch is a repeat, after Kafka has looked among those that it remembers. */
 final class LateRetryAdvice {
     private LateRetryAdvice() {}
 
@@ -18,6 +18,6 @@ final class LateRetryAdvice {
             @Advice.Argument(0) RecordBatch sent,
             @Advice.Return(readOnly = false) Optional<BatchMetadata> stored)
             throws IOException {
-        stored = stored.isPresent() ? stored : LateRetries.recall(last, sent);
+        stored = stored.isPresent() ? LateRetries.confirm(last, sent, stored.get()) : LateRetries.recall(last, sent);
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.agent.producers;
 
+import org.apache.kafka.common.requests.AbstractResponse;
+import java.util.Objects;
 import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -42,7 +44,8 @@ import scala.runtime.BoxedUnit;
 
 /**
  * Answers transactional producers from before a flip. Kafka alone would fence them all, which ends the application; the
- * live one is told to abort instead, and gets a new producer ID with its abort.
+ * live one's writes and commits fail so that it aborts, and its abort always succeeds. It then takes a new producer ID, or
+ * gets its old one back if its library cannot do that.
  */
 final class ReturningProducers {
     private static final int MAX_REMEMBERED = 100_000;
@@ -50,7 +53,6 @@ final class ReturningProducers {
     /** From this version of EndTxn on, the answer carries the producer's next ID and epoch. */
     private static final short END_GIVES_IDENTITY = 5;
 
-    private static final short INIT_KNOWS_FENCED = 4;
 
     private final Broker broker;
     private final Handover handover;
@@ -59,7 +61,11 @@ final class ReturningProducers {
     /** By transactional ID, until a new instance starts here. An entry tells of its renewal only until it is used. */
     private final Recent<String, Renewal> renewed = new Recent<>(MAX_REMEMBERED);
 
-    private final Recent<Identity, Boolean> aborted = new Recent<>(MAX_REMEMBERED);
+    /** Those that have aborted, with the links' generations at the time. After another flip they must abort again. */
+    private final Recent<Identity, List<Integer>> aborted = new Recent<>(MAX_REMEMBERED);
+
+    /** By transactional ID, the producer ID that was given back. The lost records may hold later epochs of it. */
+    private final Recent<String, Long> restored = new Recent<>(MAX_REMEMBERED);
 
     /** How many renewals each producer has under way. Kafka shows the new ID before it reports it. */
     private final Map<Identity, Integer> renewing = new ConcurrentHashMap<>();
@@ -100,6 +106,9 @@ final class ReturningProducers {
             EpochBumps.recall(found.get().transactionMetadata());
         }
         if (entry != null && entry.id().mark() == null) {
+            if (isRestored(entry)) {
+                return receiveAfterRestoration(request, asked, entry);
+            }
             return entry.id().producerId() != asked.producerId() && receiveAfterRenewal(request, asked, entry);
         }
         boolean newInstance = asked.producerId() < 0;
@@ -184,29 +193,22 @@ final class ReturningProducers {
 
     /** Kafka fences every other request at a closed entry, but fails on this one, which librdkafka would repeat for ever. */
     private boolean refuseEpoch(Request request) {
-        return request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID
-                && fail(
-                        request,
-                        request.header().apiVersion() >= INIT_KNOWS_FENCED
-                                ? Errors.PRODUCER_FENCED
-                                : Errors.INVALID_PRODUCER_EPOCH);
+        return request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID && fail(request, AbortableErrors.fenced(request));
     }
 
     private boolean confirm(Request request, Entry survivor, short nextEpoch) {
         if (request.header().apiVersion() >= END_GIVES_IDENTITY) {
             return give(request, survivor.id().producerId(), nextEpoch);
         }
-        doubtful.note(promoted(), survivor).whenComplete((noted, failure) -> {
-            if (failure == null) {
-                give(request, survivor.id().producerId(), nextEpoch);
-            } else {
-                fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
-            }
-        });
+        // Under one epoch, this may as well be a later transaction that was lost whole. Success and an abortable error
+        // would each claim an outcome, and being fenced claims none.
+        doubtful.note(promoted(), survivor)
+                .whenComplete((noted, failure) -> fail(
+                        request,
+                        failure == null ? AbortableErrors.fenced(request) : Errors.COORDINATOR_LOAD_IN_PROGRESS));
         return true;
     }
 
-    /** Each of these errors is the only one after which all the tested clients both abort and take a new ID. */
     private boolean mustAbort(Request request, TransactionRequest asked, @Nullable Entry entry) {
         if (AbortableErrors.prefersFencing(request)) {
             return false;
@@ -214,61 +216,78 @@ final class ReturningProducers {
         if (request.body().data() instanceof InitProducerIdRequestData init) {
             return renew(request, asked, entry, init.transactionTimeoutMs());
         }
-        boolean java = SequenceGaps.isJava(request.context());
-        if (request.body() instanceof AddPartitionsToTxnRequest add && java) {
-            return addNothing(request, add, asked);
-        }
-        if (request.body().data() instanceof AddOffsetsToTxnRequestData add && !java && isPromoted(add.groupId())) {
-            // Refused here, librdkafka aborts without a word and keeps its ID. So it fails at the offsets themselves.
-            broker.requests().respond(request, new AddOffsetsToTxnResponse(new AddOffsetsToTxnResponseData()));
-            return true;
-        }
         if (!(request.body().data() instanceof EndTxnRequestData end)) {
-            return fail(request, Errors.UNKNOWN_PRODUCER_ID);
+            return add(request, asked, entry);
         }
         boolean givesIdentity = request.header().apiVersion() >= END_GIVES_IDENTITY;
         if (end.committed()) {
-            return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : Errors.UNKNOWN_PRODUCER_ID);
+            return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : AbortableErrors.lostIdentity(request));
         }
-        if (!givesIdentity && !java) {
-            // Told this, librdkafka takes a new ID and then counts its abort as done.
-            return fail(request, Errors.UNKNOWN_PRODUCER_ID);
+        if (givesIdentity) {
+            int timeoutMs = entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs();
+            return renew(request, asked, entry, Math.min(longestTimeoutMs(), timeoutMs));
         }
-        aborted.put(Identity.of(asked), true);
-        return givesIdentity
-                ? renew(
-                        request,
-                        asked,
-                        entry,
-                        Math.min(longestTimeoutMs(), entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs()))
-                : give(request, -1, (short) -1);
+        aborted.put(Identity.of(asked), generations());
+        return give(request, -1, (short) -1);
     }
 
     /**
-     * For each request queued behind a refused AddPartitionsToTxn, the Java client sleeps until something happens on a
-     * socket, or for a request timeout. So the queue that built up during the flip is let through, to fail at its writes.
-     * The refusal that makes the client take a new ID comes after its abort, and closing the connection then wakes it.
+     * Until the abort, adding succeeds without effect, and the transaction fails at its writes. Most libraries die of a
+     * refusal here, and Java's sleeps for each request that is queued behind it.
      */
-    private boolean addNothing(Request request, AddPartitionsToTxnRequest add, TransactionRequest asked) {
-        if (aborted.get(Identity.of(asked)) == null) {
-            var results = add.normalizeRequest()
-                    .errorResponseForTransaction(asked.id(), Errors.NONE)
-                    .topicResults();
-            broker.requests()
-                    .respond(
-                            request,
-                            new AddPartitionsToTxnResponse(
-                                    new AddPartitionsToTxnResponseData().setResultsByTopicV3AndBelow(results)));
-            return true;
+    private boolean add(Request request, TransactionRequest asked, @Nullable Entry entry) {
+        boolean java = SequenceGaps.isJava(request.context());
+        if (!generations().equals(aborted.get(Identity.of(asked)))) {
+            if (request.body() instanceof AddPartitionsToTxnRequest add) {
+                var results = add.normalizeRequest()
+                        .errorResponseForTransaction(asked.id(), Errors.NONE)
+                        .topicResults();
+                return respond(
+                        request,
+                        new AddPartitionsToTxnResponse(
+                                new AddPartitionsToTxnResponseData().setResultsByTopicV3AndBelow(results)));
+            }
+            if (!java) {
+                return respond(request, new AddOffsetsToTxnResponse(new AddOffsetsToTxnResponseData()));
+            }
+        } else if (java) {
+            AbortableErrors.wake(broker, request);
+        } else if (entry != null && entry.id().canRestore(asked.producerId(), asked.producerEpoch())) {
+            return restore(request, asked, entry);
         }
-        AbortableErrors.wake(broker, request);
-        return fail(request, Errors.UNKNOWN_PRODUCER_ID);
+        return fail(request, AbortableErrors.lostIdentity(request));
     }
 
-    /** Whether {@link AbortableErrors} words the refusal of this group's offsets. */
-    private boolean isPromoted(String group) {
-        Link link = broker.view().linkOfGroup(group);
-        return link != null && Handover.wasPromoted(broker.view(), link);
+    /** It has aborted, and begins anew under the same identity. */
+    private boolean restore(Request request, TransactionRequest asked, Entry entry) {
+        restored.put(asked.id(), asked.producerId());
+        stored.restore(asked, entry).whenComplete((done, failure) -> {
+            if (failure == null) {
+                aborted.remove(Identity.of(asked));
+            }
+            // Every library repeats its request after this, and Kafka then answers it.
+            fail(request, Errors.CONCURRENT_TRANSACTIONS);
+        });
+        return true;
+    }
+
+    private boolean isRestored(Entry entry) {
+        return Objects.equals(restored.get(entry.name()), entry.id().producerId());
+    }
+
+    /** Its next epoch may have been issued already, so whoever asks for one gets a new producer ID. */
+    private boolean receiveAfterRestoration(Request request, TransactionRequest asked, Entry entry) {
+        boolean same = asked.producerId() == entry.id().producerId();
+        boolean outranks = same && asked.producerEpoch() > entry.id().producerEpoch();
+        boolean starts = request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID
+                && entry.id().isIdle()
+                && (asked.producerId() < 0
+                        || (same && asked.producerEpoch() == entry.id().producerEpoch()));
+        return (outranks || starts) && isAuthorized(request, asked) && mustAbort(request, asked, entry);
+    }
+
+    private List<Integer> generations() {
+        return broker.links().stream().map(Link::generation).toList();
     }
 
     private int longestTimeoutMs() {
@@ -281,7 +300,7 @@ final class ReturningProducers {
             return fail(request, Errors.INVALID_TRANSACTION_TIMEOUT);
         }
         renewing.merge(Identity.of(asked), 1, Integer::sum);
-        if (entry != null && entry.id().mark() == null) {
+        if (entry != null && entry.id().mark() == null && !(isRestored(entry) && entry.id().isIdle())) {
             return takeOver(request, asked, timeoutMs);
         }
         stored.renew(asked, entry, timeoutMs).whenComplete((newId, failure) -> {
@@ -355,8 +374,7 @@ final class ReturningProducers {
     }
 
     private boolean give(Request request, long producerId, short epoch) {
-        broker.requests()
-                .respond(
+        return respond(
                         request,
                         request.header().apiKey() == ApiKeys.END_TXN
                                 ? new EndTxnResponse(new EndTxnResponseData()
@@ -365,6 +383,10 @@ final class ReturningProducers {
                                 : new InitProducerIdResponse(new InitProducerIdResponseData()
                                         .setProducerId(producerId)
                                         .setProducerEpoch(epoch)));
+    }
+
+    private boolean respond(Request request, AbstractResponse response) {
+        broker.requests().respond(request, response);
         return true;
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.agent.producers;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceRequest;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
@@ -62,6 +64,9 @@ public final class SequenceGaps implements Component {
     /** The batches of unknown Java producers that were refused once, to see whether they come first. */
     private final Recent<Batch, Boolean> deferred = new Recent<>(MAX_REMEMBERED);
 
+    /** By producer ID, the other clients' transactional writes. Another thread appends them, once they are verified. */
+    private final Recent<Long, RequestContext> transactors = new Recent<>(MAX_REMEMBERED);
+
     private volatile long promotedNanos = System.nanoTime();
 
     private record Lane(String connection, TopicPartition partition) {}
@@ -91,17 +96,19 @@ public final class SequenceGaps implements Component {
         Place place = place(last, epoch, firstSequence);
         Broker broker = Broker.running();
         Link link =
-                place != Place.AHEAD || broker == null ? null : broker.view().linkOfTopic(partition.topic());
+                place == Place.ORDINARY || broker == null ? null : broker.view().linkOfTopic(partition.topic());
         if (broker == null || link == null) {
             return false;
         }
         SequenceGaps gaps = broker.service(SequenceGaps.class);
-        if (verification != null || last.currentTxnFirstOffset().isPresent()) {
-            gaps.checkTransactional(link, last);
+        Batch batch = new Batch(partition, link.generation(), last.producerId(), epoch, firstSequence);
+        if (last.currentTxnFirstOffset().isPresent()) {
             return false;
         }
-        return gaps.mayCross(
-                link, new Batch(partition, link.generation(), last.producerId(), epoch, firstSequence), last);
+        if (verification != null) {
+            return !verification.supportsEpochBump() && gaps.mayBegin(link, batch, last);
+        }
+        return place == Place.AHEAD && gaps.mayCross(link, batch, last);
     }
 
     static Place place(ProducerStateEntry last, short epoch, int firstSequence) {
@@ -112,22 +119,32 @@ public final class SequenceGaps implements Component {
         return Sequences.place(last.producerEpoch(), lastSequence, epoch, firstSequence);
     }
 
-    /** Later on, an unknown producer is one whose state has expired, and the refusal would cost it an abort. */
-    private void checkTransactional(Link link, ProducerStateEntry last) {
-        if (last.producerEpoch() == Sequences.NONE
-                && System.nanoTime() - promotedNanos < CROSSING_NANOS
-                && Handover.wasPromoted(broker.view(), link)) {
-            throw new OutOfOrderSequenceException("The producer's first batch must come first.");
+    /**
+     * For a transaction's first batch in a partition, under transaction version 1. A producer that kept its identity through
+     * an abort may be ahead by what a failover lost, or behind by what it took for failed. Java's takes a new one.
+     */
+    private boolean mayBegin(Link link, Batch batch, ProducerStateEntry last) {
+        if (!Handover.wasPromoted(broker.view(), link)) {
+            return false;
         }
+        boolean unknown = last.producerEpoch() == Sequences.NONE;
+        RequestContext other = transactors.get(batch.producerId());
+        if (other != null && (unknown || bandAt(batch.partition(), last.lastDataOffset()) < link.generation())) {
+            checkNoneRefused(other, batch.partition());
+            return true;
+        }
+        // Its first batch may be on its way to the old writer, or its state has expired. It retries none but the first.
+        if (unknown && System.nanoTime() - promotedNanos < CROSSING_NANOS && deferred.put(batch, true) == null) {
+            throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+        }
+        return false;
     }
 
     private boolean mayCross(Link link, Batch batch, ProducerStateEntry last) {
         TopicPartition partition = batch.partition();
         RequestContext client = sender.get();
-        if (client != null && refused.get(new Lane(client.connectionId, partition)) != null) {
-            // Told "out of order" here, librdkafka would renumber the refused batches too, of which one may be stored.
-            toClose.put(client.connectionId, true);
-            throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+        if (client != null) {
+            checkNoneRefused(client, partition);
         }
         // The fence refuses batches on a link's first writer too.
         boolean unknown = last.producerEpoch() == Sequences.NONE;
@@ -150,6 +167,14 @@ public final class SequenceGaps implements Component {
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
     }
 
+    /** Told "out of order" here, librdkafka would renumber the refused batches too, of which one may be stored. */
+    private void checkNoneRefused(RequestContext client, TopicPartition partition) {
+        if (refused.get(new Lane(client.connectionId, partition)) != null) {
+            toClose.put(client.connectionId, true);
+            throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+        }
+    }
+
     private void checkLossIsFinal(Link link, TopicPartition partition) {
         if (broker.service(LostTails.class).mayReturn(link, partition)) {
             throw new NotLeaderOrFollowerException("The standby may still hold this batch.");
@@ -157,12 +182,11 @@ public final class SequenceGaps implements Component {
     }
 
     private int bandAt(TopicPartition partition, long offset) {
-        return EpochBands.bandOf(
-                log(partition).leaderEpochCache().epochForOffset(offset).orElse(-1));
+        return bandAt(broker.server().replicaManager().localLogOrException(partition), offset);
     }
 
-    private UnifiedLog log(TopicPartition partition) {
-        return broker.server().replicaManager().localLogOrException(partition);
+    static int bandAt(UnifiedLog log, long offset) {
+        return EpochBands.bandOf(log.leaderEpochCache().epochForOffset(offset).orElse(-1));
     }
 
     public static boolean isJava(RequestContext client) {
@@ -172,12 +196,26 @@ public final class SequenceGaps implements Component {
     private boolean taken(Request request) {
         RequestContext client = request.context();
         sender.set(client);
+        if (!isJava(client)) {
+            noteTransactor(request.body(ProduceRequest.class), client);
+        }
         if (isJava(client) || toClose.get(client.connectionId) == null) {
             return false;
         }
         toClose.remove(client.connectionId);
         broker.requests().apis().requestChannel().closeConnection(request, Map.of());
         return true;
+    }
+
+    private void noteTransactor(ProduceRequest produce, RequestContext client) {
+        if (produce.transactionalId() == null || broker.links().isEmpty()) {
+            return;
+        }
+        produce.data().topicData().stream()
+                .flatMap(topic -> topic.partitionData().stream())
+                .findFirst()
+                .map(first -> first.records() instanceof MemoryRecords records ? records.firstBatch() : null)
+                .ifPresent(batch -> transactors.put(batch.producerId(), client));
     }
 
     private AbstractResponse answered(Request request, AbstractResponse response) {

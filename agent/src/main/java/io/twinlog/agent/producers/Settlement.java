@@ -124,7 +124,9 @@ final class Settlement {
     private Entry kept(Entry entry) {
         int expirationMs =
                 broker.server().config().getInt(TransactionStateManagerConfig.TRANSACTIONAL_ID_EXPIRATION_MS_CONFIG);
-        return terms.lossy() ? entry.updatedSince(System.currentTimeMillis() - expirationMs / 2) : entry;
+        long nowMs = System.currentTimeMillis();
+        // A recent time stays, since the rejoin judges a doubtful commit by it.
+        return terms.lossy() && nowMs - entry.updatedMs() > expirationMs / 2 ? entry.updatedSince(nowMs) : entry;
     }
 
     /** A shadow's new leader shows less than it has for a moment. One that stays short must not block for good. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import java.util.function.Supplier;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.call.NoAnswer;
@@ -31,13 +32,24 @@ final class StoredRenewals {
 
     /** Gives the new producer ID, whose epoch is 0. Fails if the entry is no longer as judged, or the client must retry. */
     CompletableFuture<Long> renew(TransactionRequest asked, @Nullable Entry judged, int timeoutMs) {
+        RenewalMark mark = RenewalMark.of(asked.producerId(), asked.producerEpoch());
+        return store(asked, judged, () -> newProducerId()
+                .thenApply(newId -> Entry.renewed(asked.id(), judged, newId, timeoutMs, mark)));
+    }
+
+    /** The same, but it gives the producer its old identity back. */
+    CompletableFuture<Long> restore(TransactionRequest asked, Entry judged) {
+        Entry restored = judged.with(judged.id().restored(asked.producerEpoch())).updatedSince(System.currentTimeMillis());
+        return store(asked, judged, () -> CompletableFuture.completedFuture(restored));
+    }
+
+    private CompletableFuture<Long> store(
+            TransactionRequest asked, @Nullable Entry judged, Supplier<CompletableFuture<Entry>> next) {
         if (!room.tryAcquire()) {
             return CompletableFuture.failedFuture(new NoAnswer("too many renewals at once"));
         }
-        return newProducerId()
-                .thenApplyAsync(
-                        newId -> store(asked, judged, newId, timeoutMs),
-                        broker.threads().workers())
+        return next.get()
+                .thenApplyAsync(entry -> replace(asked, judged, entry), broker.threads().workers())
                 .whenComplete((newId, failure) -> {
                     room.release();
                     if (failure != null && !(failure.getCause() instanceof NoAnswer)) {
@@ -68,14 +80,14 @@ final class StoredRenewals {
         return id;
     }
 
-    private long store(TransactionRequest asked, @Nullable Entry judged, long newId, int timeoutMs) {
-        RenewalMark mark = RenewalMark.of(asked.producerId(), asked.producerEpoch());
+    private long replace(TransactionRequest asked, @Nullable Entry judged, Entry next) {
+        long newId = next.id().producerId();
         Shard.loaded(broker, Shard.coordinator(broker).partitionFor(asked.id()))
                 .replace(List.of(asked.id()), (name, present) -> {
                     if (!Objects.equals(present, judged)) {
                         throw new NoAnswer("transactional ID " + name + " has changed");
                     }
-                    return Entry.renewed(name, present, newId, timeoutMs, mark);
+                    return next;
                 });
         LOG.info(
                 "Gave {} producer ID {} for {} at epoch {}",

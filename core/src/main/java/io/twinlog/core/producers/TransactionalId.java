@@ -89,6 +89,11 @@ public record TransactionalId(
         return (interruption == null ? this : closed(interruption)).with(new Marking(linkTag, interruption));
     }
 
+    /** Only to its own producer ID, or a client could end another's transactions. */
+    public boolean canRestore(long clientId, short clientEpoch) {
+        return interruption() != null && clientId == producerId && clientEpoch >= 0 && clientEpoch < LAST_CLIENT_EPOCH;
+    }
+
     /** This interrupted entry, given back to a producer that has aborted and goes on as it was. */
     public TransactionalId restored(short clientEpoch) {
         return new TransactionalId(producerId, previousProducerId, clientEpoch, State.ABORTED, false, null);

@@ -343,8 +343,7 @@ class CrossingTransactionsIT {
     }
 
     private List<String> awaitValue(String cluster, String topic, String last) {
-        Await.until(LIMIT, () -> values(cluster, topic).contains(last), () -> cluster + " does not show " + last);
-        return values(cluster, topic);
+        return Stored.awaitValue(sandbox.cluster(cluster).direct(), topic, last);
     }
 
     private List<String> values(String cluster, String topic) {

@@ -1,5 +1,6 @@
 package io.twinlog.system.clients;
 
+import java.util.function.Supplier;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,14 @@ record Stored(String topic, int partition, long offset, String value) {
                     () -> "could not read " + topic + " up to " + ends);
             return all;
         }
+    }
+
+    /** All of a topic's values, once they include this one. */
+    static List<String> awaitValue(String bootstrapServers, String topic, String last) {
+        Supplier<List<String>> values = () ->
+                readAll(bootstrapServers, topic).stream().map(Stored::value).toList();
+        Await.until(LIMIT, () -> values.get().contains(last), () -> bootstrapServers + " does not show " + last);
+        return values.get();
     }
 
     long number() {

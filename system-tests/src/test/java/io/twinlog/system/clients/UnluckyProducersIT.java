@@ -182,9 +182,9 @@ class UnluckyProducersIT {
         TransactionDescription idle = west.describe("idle");
         assertThat(west.begin(idle, "idle", UNTOUCHED)).isEqualTo(Errors.NONE);
 
-        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-        assertThat(west.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 0)).isEqualTo(Errors.NONE);
+        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.NONE);
         assertThat(west.commit(idle, "idle", OLD_END)).isEqualTo(Errors.NONE);
     }
 
@@ -284,9 +284,9 @@ class UnluckyProducersIT {
 
     @Test
     @Order(8)
-    void theRejoinNamesALostTransactionWhoseCommitWasTakenForARepeat() {
+    void aCommitThatCannotBeJudgedIsNotConfirmedAndTheRejoinSaysIfItWasLost() {
         for (String id : List.of("repeats", "goes-on")) {
-            assertThat(east.commit(identities.get(id), id, OLD_END)).isEqualTo(Errors.NONE);
+            assertThat(east.commit(identities.get(id), id, OLD_END)).isEqualTo(Errors.PRODUCER_FENCED);
         }
         sandbox.heal(WEST);
         sandbox.start(WEST);

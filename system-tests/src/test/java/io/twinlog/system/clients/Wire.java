@@ -90,12 +90,25 @@ final class Wire implements AutoCloseable {
 
     /** One attempt at partition 0 in the first transaction protocol, with the ID's name as its value. */
     Errors produce(String topic, TransactionDescription producer, String transactionalId, int sequence) {
+        return produce(topic, producer, transactionalId, sequence, transactionalId);
+    }
+
+    Errors produceUntilAnswered(
+            String topic, TransactionDescription producer, String transactionalId, int sequence, String value) {
+        return untilAnswered(() -> {
+            disconnect();
+            return produce(topic, producer, transactionalId, sequence, value);
+        });
+    }
+
+    private Errors produce(
+            String topic, TransactionDescription producer, String transactionalId, int sequence, String value) {
         MemoryRecords records = MemoryRecords.withTransactionalRecords(
                 Compression.NONE,
                 producer.producerId(),
                 (short) producer.producerEpoch(),
                 sequence,
-                new SimpleRecord(transactionalId.getBytes(StandardCharsets.UTF_8)));
+                new SimpleRecord(value.getBytes(StandardCharsets.UTF_8)));
         ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTransactionalId(transactionalId);
         return Errors.forCode(produce(topic, records, data).errorCode());
     }
@@ -155,12 +168,16 @@ final class Wire implements AutoCloseable {
 
     /** A commit, as its producer repeats it when the reply is lost. */
     Errors commit(TransactionDescription open, String transactionalId, int version) {
+        return end(open, transactionalId, version, true);
+    }
+
+    Errors end(TransactionDescription open, String transactionalId, int version, boolean commit) {
         EndTxnRequest request = new EndTxnRequest.Builder(
                         new EndTxnRequestData()
                                 .setTransactionalId(transactionalId)
                                 .setProducerId(open.producerId())
                                 .setProducerEpoch((short) open.producerEpoch())
-                                .setCommitted(true),
+                                .setCommitted(commit),
                         true)
                 .build((short) version);
         return untilAnswered(() -> ((EndTxnResponse) send(coordinator(transactionalId), request)).error());
