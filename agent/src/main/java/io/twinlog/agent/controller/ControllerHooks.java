@@ -8,6 +8,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogPermissions;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,14 @@ public final class ControllerHooks {
 
     public static boolean request(ControllerApis apis, Request request) {
         return Objects.requireNonNull(node).calls().intercept(request, apis.requestChannel(), apis.authHelper());
+    }
+
+    /** Only Kafka's own periodic tasks are queued before the controller is built. */
+    public static Object reviewed(String name, Object operation) {
+        ControllerNode built = node;
+        return built == null || name.startsWith(MetadataLog.OWN_OPERATION)
+                ? operation
+                : TwinlogPermissions.reviewed(operation, built.permissionGuard()::review);
     }
 
     public static @Nullable ApiError refuseCreation(String topic) {

@@ -4,13 +4,10 @@ import io.twinlog.agent.broker.Effects;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Detour;
 import io.twinlog.core.mirror.LagClock;
-import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.mirror.SourceCompaction;
 import io.twinlog.core.report.PartitionLag;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -53,8 +50,6 @@ final class Copy {
     private volatile long retryAtNanos = System.nanoTime();
     private long retryNanos;
 
-    private volatile long conflict = Alignment.Log.NO_CONFLICT;
-
     private volatile boolean doubted;
 
     /** Why a partition is not being mirrored. */
@@ -63,7 +58,9 @@ final class Copy {
             /** Ends by itself once the other side is well. */
             SOURCE,
             /** Needs an operator. */
-            FAULT
+            FAULT,
+            /** Needs an operator to choose between the two copies. */
+            RESTORED
         }
 
         static Trouble source(String detail) {
@@ -123,7 +120,6 @@ final class Copy {
     synchronized void attach(Tap aligned) {
         tap = aligned;
         doubted = shadow == null && aligned.source().inDoubt();
-        conflict = Alignment.Log.NO_CONFLICT;
         compaction.aligned();
         state = State.FETCHING;
         long now = System.nanoTime();
@@ -147,18 +143,6 @@ final class Copy {
             tap = moved;
             to.add(moved);
         }
-    }
-
-    /** The source's batches do not fit this log, although the epochs agree. So the whole last epoch is in doubt. */
-    void contradicted() {
-        List<Lineage.Era> eras = Logs.lineage(leader.log()).eras();
-        conflict = eras.isEmpty()
-                ? leader.log().logStartOffset()
-                : eras.get(eras.size() - 1).start();
-    }
-
-    long conflict() {
-        return conflict;
     }
 
     synchronized void truncated() {
@@ -185,7 +169,7 @@ final class Copy {
         state = State.WAITING;
         owner.unsettle();
         retryAtNanos =
-                System.nanoTime() + (why != null && why.kind() == Trouble.Kind.FAULT ? FAULT_RETRY_NANOS : retryNanos);
+                System.nanoTime() + (why != null && why.kind() != Trouble.Kind.SOURCE ? FAULT_RETRY_NANOS : retryNanos);
         retryNanos = Math.max(FIRST_RETRY_NANOS, Math.min(retryNanos * 2, LAST_RETRY_NANOS));
     }
 
