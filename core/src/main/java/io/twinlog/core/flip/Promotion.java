@@ -177,12 +177,8 @@ final class Promotion {
                         move,
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
-<<<<<<< HEAD
 .unsettled(transactionsWait, cuts.generation())
-                                .report(report.withPhases(phases), slices)
-=======
                                 .report(report.withTimes(phases, found.lossWindow()), slices)
->>>>>>> main
                                 .attachments())));
     }
 }

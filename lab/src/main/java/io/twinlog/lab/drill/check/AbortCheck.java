@@ -13,7 +13,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** P5 and P6: a transaction that lies across a cut is aborted, and the failover's and the rejoin's reports say so. */
+/** P5 and P6: a transaction that lies across a failover's cut is aborted, and the failover's and the rejoin's reports say so. */
 record AbortCheck(Evidence evidence) implements Check {
     @Override
     public void examine(PartitionHistory partition) {
@@ -32,7 +32,7 @@ record AbortCheck(Evidence evidence) implements Check {
                     && !partition.torn(end.transaction())
                     && !partition.expired(first.offset())) {
                 evidence.timeline().flips().stream()
-                        .filter(flip -> end.beganUs() < flip.endUs()
+                        .filter(flip -> flip.failover() && end.beganUs() < flip.endUs()
                                 && !Excuses.pastCut(flip, partition.number, first.offset()))
                         .findFirst()
                         .ifPresent(flip -> judge(partition, flip, first, end));
@@ -40,7 +40,7 @@ record AbortCheck(Evidence evidence) implements Check {
         }
     }
 
-    /** @param flip the first whose cut lies after the transaction's first record here */
+    /** @param flip the first failover whose cut lies after the transaction's first record here */
     private void judge(PartitionHistory partition, Flip flip, Read first, Ended end) {
         String open = describeEnd(end) + " was open from offset " + first.offset() + ", but ";
         if (partition.visible.holds(first)) {
@@ -52,11 +52,10 @@ record AbortCheck(Evidence evidence) implements Check {
         boolean cutOpen = end.outcome() == Outcome.COMMITTED
                 || end.endingUs() > flip.endUs()
                 || (flip.step() != Step.FAILOVER_ISOLATED && end.endingUs() > flip.startUs());
-        if (flip.failover() && cutOpen && !listed(partition, flip.aborted(), first)) {
+        if (cutOpen && !listed(partition, flip.aborted(), first)) {
             partition.report(Rule.ABORT_REPORTED, open + flip.describe() + " does not list it");
         }
-        if (flip.failover()
-                && end.outcome() == Outcome.COMMITTED
+        if (end.outcome() == Outcome.COMMITTED
                 && partition.tears.lowest(end.beganUs(), flip.startUs()).isEmpty()
                 && evidence.excuses().lostWithPowerFrom(flip, partition.number) == Long.MAX_VALUE
                 && servedAsCommitted(partition, flip, first)) {

@@ -30,6 +30,7 @@ public final class Checker {
         FlipTimes flipTimes = new FlipTimes(evidence);
         SteadyFigures steady = new SteadyFigures(evidence);
         TransactionCheck transactions = new TransactionCheck(evidence);
+        CrossingCheck crossing = new CrossingCheck(evidence);
         CompactionCheck compaction = new CompactionCheck(evidence, transactions);
         List<Check> checks = List.of(
                 new WriteCheck(evidence),
@@ -39,6 +40,7 @@ public final class Checker {
                 new GroupCheck(evidence),
                 transactions,
                 new AbortCheck(evidence),
+crossing,
                 compaction,
                 new PipelineCheck(evidence),
                 new ExpiryCheck(evidence),
@@ -63,7 +65,7 @@ public final class Checker {
         timeline.problems().forEach(problem -> findings.add(Rule.STEPS_DONE, problem));
         ElectionTimeouts timeouts = new ElectionTimeouts(evidence, transactions, nodeLogs);
         evidence.general(Failed.class)
-                .filter(failure -> !timeouts.explain(failure))
+                .filter(failure -> !timeouts.explain(failure) && !crossing.explain(failure))
                 .forEach(failure -> findings.add(
                         Rule.NO_FATAL_ERROR,
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
@@ -75,6 +77,9 @@ public final class Checker {
         Map<String, Number> figures = flipFigures(timeline, flips);
         steady.addTo(figures);
         compaction.addTo(figures);
+        if (crossing.inDoubt() > 0) {
+            figures.put("commits_in_doubt", crossing.inDoubt());
+        }
         if (timeouts.count() > 0) {
             figures.put("producers_timed_out", timeouts.count());
         }

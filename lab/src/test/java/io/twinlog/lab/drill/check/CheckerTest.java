@@ -330,6 +330,14 @@ class CheckerTest {
     }
 
     @Test
+    void p5CatchesATransactionThatASwitchoverEnds() throws IOException {
+        story.step = Step.SWITCHOVER;
+        assertBroken(Rule.OPEN_TRANSACTION_GOES_ON, "aborted those from");
+        story.aborted.clear();
+        assertBroken(Rule.OPEN_TRANSACTION_GOES_ON, "transactor-0#2");
+    }
+
+    @Test
     void p5CatchesATransactionThatCommitsAcrossTheCut() throws IOException {
         story.retell(new Ended(Story.KEPT, 2, Outcome.COMMITTED, us(20), us(46), us(46)));
         assertBroken(Rule.OPEN_TRANSACTION_ABORTED, "transactor-0#1");

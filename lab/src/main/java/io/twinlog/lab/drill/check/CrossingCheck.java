@@ -1,0 +1,90 @@
+package io.twinlog.lab.drill.check;
+
+import static io.twinlog.lab.drill.check.TransactionCheck.describeEnd;
+import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.record.Event.Outcome;
+
+import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.record.Timeline.Flip;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** P5: a switchover costs no transaction, and a failover leaves at most a commit's outcome unknown. */
+final class CrossingCheck implements Check {
+    private final Evidence evidence;
+    private final Timeline timeline;
+    private final Set<Long> inDoubt = new HashSet<>();
+
+    CrossingCheck(Evidence evidence) {
+        this.evidence = evidence;
+        timeline = evidence.timeline();
+    }
+
+    @Override
+    public void examine(PartitionHistory partition) {
+        for (Flip flip : timeline.flips()) {
+            Set<Long> aborted = flip.aborted().getOrDefault(partition.number, Set.of());
+            if (!flip.failover() && !aborted.isEmpty()) {
+                partition.report(Rule.OPEN_TRANSACTION_GOES_ON, flip.describe() + " aborted those from " + aborted);
+            }
+        }
+    }
+
+    @Override
+    public void conclude() {
+        for (Ended end : evidence.ended().values()) {
+            if (end.outcome() == Outcome.REFUSED && !hasAnotherCause(end)) {
+                during(end, false)
+                        .ifPresent(flip -> evidence.findings()
+                                .add(Rule.OPEN_TRANSACTION_GOES_ON, describeEnd(end) + " met " + flip.describe()));
+            }
+        }
+    }
+
+    /** A producer of the first protocol is fenced if a failover's new writer cannot judge its commit. Each explains one error. */
+    boolean explain(Failed failure) {
+        return failure.client().usesFirstTransactionProtocol()
+                && failure.error().contains(".ProducerFencedException")
+                && lastEnded(failure.client(), failure.atUs())
+                        .filter(end -> end.outcome() == Outcome.UNKNOWN
+                                && during(end, true).isPresent()
+                                && inDoubt.add(end.transaction()))
+                        .isPresent();
+    }
+
+    int inDoubt() {
+        return inDoubt.size();
+    }
+
+    /** A fault, or a failover since its producer last began a transaction that committed. */
+    private boolean hasAnotherCause(Ended end) {
+        long sinceUs = evidence.ended().values().stream()
+                .filter(earlier -> earlier.outcome() == Outcome.COMMITTED
+                        && earlier.doneUs() <= end.beganUs()
+                        && Client.ownerOf(earlier.transaction()).equals(Client.ownerOf(end.transaction())))
+                .mapToLong(Ended::beganUs)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return timeline.flips().stream()
+                        .anyMatch(flip -> flip.failover() && flip.endUs() > sinceUs && flip.startUs() < end.doneUs())
+                || timeline.faults().stream()
+                        .anyMatch(fault -> fault.endUs() > sinceUs && fault.startUs() < end.doneUs());
+    }
+
+    private Optional<Flip> during(Ended end, boolean failover) {
+        return timeline.flips().stream()
+                .filter(flip ->
+                        flip.failover() == failover && end.beganUs() < flip.endUs() && end.doneUs() > flip.startUs())
+                .findFirst();
+    }
+
+    private Optional<Ended> lastEnded(Client client, long untilUs) {
+        return evidence.ended().values().stream()
+                .filter(end -> Client.ownerOf(end.transaction()).equals(client) && end.doneUs() <= untilUs)
+                .max(Comparator.comparingLong(Ended::doneUs));
+    }
+}
