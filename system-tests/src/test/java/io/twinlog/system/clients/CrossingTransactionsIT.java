@@ -9,6 +9,7 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -301,7 +302,7 @@ class CrossingTransactionsIT {
     private Long offset(String id) {
         try (Admin admin = admin(writer)) {
             OffsetAndMetadata committed = get(admin.listConsumerGroupOffsets(
-                                    "linked-" + id, new ListConsumerGroupOffsetsOptions().requireStable(true))
+                                    Map.of("linked-" + id, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(INPUT))), new ListConsumerGroupOffsetsOptions().requireStable(true))
                             .partitionsToOffsetAndMetadata())
                     .get(INPUT);
             return committed == null ? null : committed.offset();
