@@ -67,7 +67,8 @@ abstract class FlipCommand extends ClusterCommand {
 
         @Override
         StartFlip order() {
-            return new StartFlip(options.link(), Kind.SWITCHOVER, dryRun, timeout.toMillis(), false).abortingOpenTransactions(abortOpenTransactions);
+            return new StartFlip(options.link(), Kind.SWITCHOVER, dryRun, timeout.toMillis(), false)
+                    .abortingOpenTransactions(abortOpenTransactions);
         }
 
         @Override

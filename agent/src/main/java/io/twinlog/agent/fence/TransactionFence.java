@@ -1,6 +1,5 @@
 package io.twinlog.agent.fence;
 
-import java.util.Collections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -9,6 +8,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Marking;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +19,6 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.network.Request;
@@ -92,7 +91,8 @@ final class TransactionFence {
 
     /** Unlike a write, a coordinator's record may lie beyond the final point, so only the writer's answers count. */
     private AbstractResponse answered(Request request, AbstractResponse response) {
-        return closedLink(request) != null && Collections.disjoint(response.errorCounts().keySet(), SENDING_AWAY)
+        return closedLink(request) != null
+                        && Collections.disjoint(response.errorCounts().keySet(), SENDING_AWAY)
                 ? request.body().getErrorResponse(0, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
                 : response;
     }

@@ -119,10 +119,11 @@ final class MarkerFence {
             return response;
         }
         Map<Long, Map<TopicPartition, Errors>> all = ((WriteTxnMarkersResponse) response).errorsByProducerId();
-        all.values().forEach(errors -> errors.replaceAll((partition, error) -> {
-            Link link = broker.view().linkOfTopic(partition.topic());
-            return link == null || error != Errors.NONE ? error : check(link, partition, false);
-        }));
+        all.values()
+                .forEach(errors -> errors.replaceAll((partition, error) -> {
+                    Link link = broker.view().linkOfTopic(partition.topic());
+                    return link == null || error != Errors.NONE ? error : check(link, partition, false);
+                }));
         return new WriteTxnMarkersResponse(all);
     }
 

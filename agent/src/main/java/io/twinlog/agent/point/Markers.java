@@ -1,10 +1,8 @@
 package io.twinlog.agent.point;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
-import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Phase;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.TopicPartition;
@@ -41,7 +40,7 @@ final class Markers {
             TxnTransitMetadata completion,
             long producerId,
             List<TopicPartition> partitions,
- AtomicBoolean sent) {
+            AtomicBoolean sent) {
         /** Copies what Kafka changes as the markers land. */
         static Decided of(
                 TransactionMarkerChannelManager channel,
@@ -56,7 +55,8 @@ final class Markers {
                     transaction,
                     completion,
                     transaction.producerId(),
-                    List.copyOf(transaction.topicPartitions()), new AtomicBoolean()));
+                    List.copyOf(transaction.topicPartitions()),
+                    new AtomicBoolean()));
         }
     }
 
@@ -204,8 +204,8 @@ final class Markers {
     }
 
     private boolean isOfRetiredLink(Decided decided) {
-        Link owner =
-                Owners.of(broker.view(), decided.partitions(), decided.transaction().txnLastUpdateTimestamp());
+        Link owner = Owners.of(
+                broker.view(), decided.partitions(), decided.transaction().txnLastUpdateTimestamp());
         return owner != null && isRetired(owner);
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import java.util.regex.Pattern;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -122,7 +122,8 @@ public final class AbortableErrors {
     /** "Out of order" ends librdkafka, which after "unknown producer" aborts and numbers its batches anew. */
     private static @Nullable Errors softer(Request request, short error) {
         boolean outdated = isFatal(error) && request.header().apiVersion() < PRODUCE_KNOWS_ABORTABLE;
-        if ((outdated || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code()) && !SequenceGaps.isJava(request.context())) {
+        if ((outdated || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code())
+                && !SequenceGaps.isJava(request.context())) {
             return Errors.UNKNOWN_PRODUCER_ID;
         }
         return isFatal(error) ? Errors.TRANSACTION_ABORTABLE : null;

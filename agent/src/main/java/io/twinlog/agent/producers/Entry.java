@@ -8,7 +8,6 @@ import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;

@@ -1,30 +1,19 @@
 package io.twinlog.agent.producers;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import io.twinlog.core.producers.Unsettled;
-import io.twinlog.agent.producers.Settlement.Terms;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
-import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.producers.Settlement.Terms;
 import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.link.Cuts;
-import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Shadow;
-import io.twinlog.core.producers.TransactionalId;
+import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Problem;
-import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,14 +21,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import kafka.coordinator.transaction.TransactionCoordinator;
-import kafka.coordinator.transaction.TransactionMarkerChannelManager;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Carries transactional IDs across flips. A promoted cluster writes the old writer's into its own coordinators' log,
@@ -133,7 +119,8 @@ public final class Handover implements Component {
                                         band,
                                         shard.epoch(),
                                         CompletableFuture.runAsync(
-                                                () -> new Settlement(broker, link, shard, terms).run(shadow(link, shard.index)),
+                                                () -> new Settlement(broker, link, shard, terms)
+                                                        .run(shadow(link, shard.index)),
                                                 broker.threads().workers())))
                 .done();
     }
@@ -164,13 +151,15 @@ public final class Handover implements Component {
                 .map(index -> CompletableFuture.runAsync(
                         () -> {
                             obstacle(() -> step.accept(Shard.loaded(broker, index)), deadline)
-                                    .ifPresentOrElse(
-                                            obstacles::add,
-                                            () -> done.add(index));
+                                    .ifPresentOrElse(obstacles::add, () -> done.add(index));
                         },
                         broker.threads().workers()))
                 .toList()));
-        return new Steps.Coordinated(done, Shard.partitions(broker).size(), names.get(), obstacles.stream().findFirst().orElse(null));
+        return new Steps.Coordinated(
+                done,
+                Shard.partitions(broker).size(),
+                names.get(),
+                obstacles.stream().findFirst().orElse(null));
     }
 
     /** What still keeps an attempt from succeeding at the deadline. */

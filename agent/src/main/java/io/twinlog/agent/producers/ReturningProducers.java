@@ -1,12 +1,10 @@
 package io.twinlog.agent.producers;
 
-import org.apache.kafka.common.requests.AbstractResponse;
-import java.util.Objects;
-import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Interruption;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Recent;
@@ -15,9 +13,8 @@ import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
@@ -27,12 +24,12 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddOffsetsToTxnResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
-import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionStateManagerConfig;
@@ -52,7 +49,6 @@ final class ReturningProducers {
     private static final int DEFAULT_TIMEOUT_MS = 60_000;
     /** From this version of EndTxn on, the answer carries the producer's next ID and epoch. */
     private static final short END_GIVES_IDENTITY = 5;
-
 
     private final Broker broker;
     private final Handover handover;
@@ -300,7 +296,9 @@ final class ReturningProducers {
             return fail(request, Errors.INVALID_TRANSACTION_TIMEOUT);
         }
         renewing.merge(Identity.of(asked), 1, Integer::sum);
-        if (entry != null && entry.id().mark() == null && !(isRestored(entry) && entry.id().isIdle())) {
+        if (entry != null
+                && entry.id().mark() == null
+                && !(isRestored(entry) && entry.id().isIdle())) {
             return takeOver(request, asked, timeoutMs);
         }
         stored.renew(asked, entry, timeoutMs).whenComplete((newId, failure) -> {
@@ -375,14 +373,14 @@ final class ReturningProducers {
 
     private boolean give(Request request, long producerId, short epoch) {
         return respond(
-                        request,
-                        request.header().apiKey() == ApiKeys.END_TXN
-                                ? new EndTxnResponse(new EndTxnResponseData()
-                                        .setProducerId(producerId)
-                                        .setProducerEpoch(epoch))
-                                : new InitProducerIdResponse(new InitProducerIdResponseData()
-                                        .setProducerId(producerId)
-                                        .setProducerEpoch(epoch)));
+                request,
+                request.header().apiKey() == ApiKeys.END_TXN
+                        ? new EndTxnResponse(new EndTxnResponseData()
+                                .setProducerId(producerId)
+                                .setProducerEpoch(epoch))
+                        : new InitProducerIdResponse(new InitProducerIdResponseData()
+                                .setProducerId(producerId)
+                                .setProducerEpoch(epoch)));
     }
 
     private boolean respond(Request request, AbstractResponse response) {

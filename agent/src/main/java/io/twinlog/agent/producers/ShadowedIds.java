@@ -1,17 +1,17 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.producers.TransactionalId.State;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LogTail;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.TransactionalId.State;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.transaction.TransactionLog;
+import org.jspecify.annotations.Nullable;
 
 /** The other cluster's transactional IDs in one partition, read ahead so that a promotion has little left to read. */
 final class ShadowedIds {
@@ -20,7 +20,11 @@ final class ShadowedIds {
     private int coordinatorEpoch = -1;
 
     /** @param decision the entry before it, if this one completes a transaction */
-    record Logged(Entry entry, long offset, int leaderEpoch, @Nullable Entry decision) {}
+    record Logged(
+            Entry entry,
+            long offset,
+            int leaderEpoch,
+            @Nullable Entry decision) {}
 
     /**
      * @param whole whether it reaches the recovery point

@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import java.util.function.Supplier;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.call.NoAnswer;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.server.common.RequestLocal;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +33,16 @@ final class StoredRenewals {
     /** Gives the new producer ID, whose epoch is 0. Fails if the entry is no longer as judged, or the client must retry. */
     CompletableFuture<Long> renew(TransactionRequest asked, @Nullable Entry judged, int timeoutMs) {
         RenewalMark mark = RenewalMark.of(asked.producerId(), asked.producerEpoch());
-        return store(asked, judged, () -> newProducerId()
-                .thenApply(newId -> Entry.renewed(asked.id(), judged, newId, timeoutMs, mark)));
+        return store(
+                asked,
+                judged,
+                () -> newProducerId().thenApply(newId -> Entry.renewed(asked.id(), judged, newId, timeoutMs, mark)));
     }
 
     /** The same, but it gives the producer its old identity back. */
     CompletableFuture<Long> restore(TransactionRequest asked, Entry judged) {
-        Entry restored = judged.with(judged.id().restored(asked.producerEpoch())).updatedSince(System.currentTimeMillis());
+        Entry restored =
+                judged.with(judged.id().restored(asked.producerEpoch())).updatedSince(System.currentTimeMillis());
         return store(asked, judged, () -> CompletableFuture.completedFuture(restored));
     }
 
@@ -49,7 +52,8 @@ final class StoredRenewals {
             return CompletableFuture.failedFuture(new NoAnswer("too many renewals at once"));
         }
         return next.get()
-                .thenApplyAsync(entry -> replace(asked, judged, entry), broker.threads().workers())
+                .thenApplyAsync(
+                        entry -> replace(asked, judged, entry), broker.threads().workers())
                 .whenComplete((newId, failure) -> {
                     room.release();
                     if (failure != null && !(failure.getCause() instanceof NoAnswer)) {

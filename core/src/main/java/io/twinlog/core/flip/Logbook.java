@@ -1,10 +1,10 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;

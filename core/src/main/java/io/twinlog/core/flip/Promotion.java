@@ -177,7 +177,7 @@ final class Promotion {
                         move,
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
-.unsettled(transactionsWait, cuts.generation())
+                                .unsettled(transactionsWait, cuts.generation())
                                 .report(report.withTimes(phases, found.lossWindow()), slices)
                                 .attachments())));
     }

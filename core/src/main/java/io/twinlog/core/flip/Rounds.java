@@ -1,6 +1,5 @@
 package io.twinlog.core.flip;
 
-import java.util.Optional;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,6 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -29,6 +28,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -302,7 +302,10 @@ class CrossingTransactionsIT {
     private Long offset(String id) {
         try (Admin admin = admin(writer)) {
             OffsetAndMetadata committed = get(admin.listConsumerGroupOffsets(
-                                    Map.of("linked-" + id, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(INPUT))), new ListConsumerGroupOffsetsOptions().requireStable(true))
+                                    Map.of(
+                                            "linked-" + id,
+                                            new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(INPUT))),
+                                    new ListConsumerGroupOffsetsOptions().requireStable(true))
                             .partitionsToOffsetAndMetadata())
                     .get(INPUT);
             return committed == null ? null : committed.offset();

@@ -297,7 +297,9 @@ class ProducersIT {
         east.disconnect();
 
         assertThat(east.commit(committing.get("survived-5"), "survived-5", 5)).isEqualTo(Errors.NONE);
-        assertThat(east.commit(committing.get("survived-4"), "survived-4", 4)).as("in the first protocol it could be a lost one").isEqualTo(Errors.PRODUCER_FENCED);
+        assertThat(east.commit(committing.get("survived-4"), "survived-4", 4))
+                .as("in the first protocol it could be a lost one")
+                .isEqualTo(Errors.PRODUCER_FENCED);
         assertThat(east.commit(committing.get("lost"), "lost", 5)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
         bornLate.beginTransaction();
         assertAbortsAndGoesOn(bornLate, "born late");

@@ -1,11 +1,11 @@
 package io.twinlog.system.clients;
 
-import java.util.function.Supplier;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;

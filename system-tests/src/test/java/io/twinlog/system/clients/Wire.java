@@ -1,6 +1,5 @@
 package io.twinlog.system.clients;
 
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;

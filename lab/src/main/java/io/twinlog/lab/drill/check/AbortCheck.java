@@ -32,7 +32,8 @@ record AbortCheck(Evidence evidence) implements Check {
                     && !partition.torn(end.transaction())
                     && !partition.expired(first.offset())) {
                 evidence.timeline().flips().stream()
-                        .filter(flip -> flip.failover() && end.beganUs() < flip.endUs()
+                        .filter(flip -> flip.failover()
+                                && end.beganUs() < flip.endUs()
                                 && !Excuses.pastCut(flip, partition.number, first.offset()))
                         .findFirst()
                         .ifPresent(flip -> judge(partition, flip, first, end));

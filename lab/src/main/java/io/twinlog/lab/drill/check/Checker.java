@@ -40,7 +40,7 @@ public final class Checker {
                 new GroupCheck(evidence),
                 transactions,
                 new AbortCheck(evidence),
-crossing,
+                crossing,
                 compaction,
                 new PipelineCheck(evidence),
                 new ExpiryCheck(evidence),

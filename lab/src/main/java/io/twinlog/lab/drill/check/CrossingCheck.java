@@ -1,11 +1,11 @@
 package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.check.TransactionCheck.describeEnd;
-import io.twinlog.lab.drill.plan.Client;
-import io.twinlog.lab.drill.record.Event.Outcome;
 
+import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import java.util.Comparator;
