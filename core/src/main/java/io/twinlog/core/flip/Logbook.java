@@ -4,6 +4,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;
@@ -76,6 +77,13 @@ final class Logbook {
 
     Logbook cuts(Cuts cuts) {
         attachments.put(Cuts.KEY, Json.write(cuts));
+        return this;
+    }
+
+    Logbook unsettled(boolean transactionsWait, int generation) {
+        if (transactionsWait) {
+            attachments.put(Unsettled.KEY, Json.write(new Unsettled(generation)));
+        }
         return this;
     }
 

@@ -198,7 +198,7 @@ class ProducersIT {
 
     @Test
     @Order(5)
-    void atASwitchoverOnlyAnOpenTransactionAborts() {
+    void aSwitchoverAbortsNothing() {
         zombie = transactor("twice");
         sleeper = transactor("twice");
         KafkaProducer<String, String> idle = transactor("idle");
@@ -219,9 +219,10 @@ class ProducersIT {
         // A standby's epochs are above the writer's: a client that heard one would never move.
         assertThat(parked.currentLeader().leaderEpoch()).isEqualTo(-1);
         commit(idle, "idle after");
-        assertAbortsAndGoesOn(open, "open after");
+        send(open, TRANSFERS, "open after");
+        open.commitTransaction();
         assertThat(transfers(WEST, "open after"))
-                .containsExactly("sleeper before", "idle before", "idle after", "open after");
+                .containsExactly("sleeper before", "idle before", "open, first half", "idle after", "open after");
     }
 
     @Test
@@ -296,7 +297,9 @@ class ProducersIT {
         east.disconnect();
 
         assertThat(east.commit(committing.get("survived-5"), "survived-5", 5)).isEqualTo(Errors.NONE);
-        assertThat(east.commit(committing.get("survived-4"), "survived-4", 4)).isEqualTo(Errors.NONE);
+        assertThat(east.commit(committing.get("survived-4"), "survived-4", 4))
+                .as("in the first protocol it could be a lost one")
+                .isEqualTo(Errors.PRODUCER_FENCED);
         assertThat(east.commit(committing.get("lost"), "lost", 5)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
         bornLate.beginTransaction();
         assertAbortsAndGoesOn(bornLate, "born late");
