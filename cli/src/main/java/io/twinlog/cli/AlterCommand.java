@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import java.util.ArrayList;
+import io.twinlog.core.link.SpecChanges;
 import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.call.LinkChecks;
@@ -55,6 +57,9 @@ final class AlterCommand extends ClusterCommand {
     @Nullable
     Long throttle;
 
+    @Mixin
+    PolicyOptions policy;
+
     @Option(names = "--name", paramLabel = "NAME", description = "What prompts and reports call this cluster.")
     @Nullable
     String name;
@@ -74,8 +79,12 @@ final class AlterCommand extends ClusterCommand {
         LinkInfo before = cluster.ask(new Operator.DescribeLink(options.link()));
         LinkSpec now = before.link().spec();
         var naming = new ClusterNames.NameClusters(now.name(), name, peerName);
+        policy.check(now.failover());
         AlterLink alter = alteration(now);
-        Preview preview = preview(cluster, before, alter);
+        Preview found = preview(cluster, before, alter);
+        List<String> changes = new ArrayList<>(found.changes());
+        changes.addAll(SpecChanges.between(now, policy.apply(cluster, before, true).link().spec()));
+        Preview preview = new Preview(changes, found.addedTopics(), found.droppedTopics(), found.inUse());
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
             output.result(json.put("dry_run", true), () -> text(now, preview));
@@ -86,7 +95,7 @@ final class AlterCommand extends ClusterCommand {
             throw new Refusal("Nothing was changed, since link '%s' would drop what is in use: %s.%s If that is meant, add --drop-in-use."
                     .formatted(now.name(), Text.some(preview.inUse(), 3), commaHint(alter)));
         }
-        LinkInfo info = cluster.order(alter);
+        LinkInfo info = policy.apply(cluster, cluster.order(alter), false);
         if (name != null || peerName != null) {
             cluster.name(naming);
         }

@@ -9,6 +9,7 @@ import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.Operator.ListLinks;
 import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
@@ -82,14 +83,18 @@ final class LinkCommands {
         @Nullable
         String standbyName;
 
+        @Mixin
+        PolicyOptions policy;
+
         @Option(names = "--dry-run", description = "Run every check, and create nothing.")
         boolean dryRun;
 
         @Override
         protected void run(Remote cluster) {
+            policy.check(FailoverPolicy.DEFAULT);
             String link = Objects.requireNonNullElse(options.link(), "main");
             var naming = new ClusterNames.NameClusters(link, name, standbyName);
-            LinkInfo info = cluster.order(new CreateLink(
+            LinkInfo created = cluster.order(new CreateLink(
                     link,
                     standby.list(),
                     Objects.requireNonNullElse(writer, options.bootstrap).list(),
@@ -100,6 +105,7 @@ final class LinkCommands {
                     filters.principals(NameFilter.ALL),
                     filters.followingListeners(List.of()),
                     dryRun));
+            LinkInfo info = policy.apply(cluster, created, dryRun);
             if (!dryRun && (name != null || standbyName != null)) {
                 cluster.name(naming);
             }
