@@ -1,24 +1,24 @@
 package io.twinlog.cli;
 
-import java.util.ArrayList;
-import io.twinlog.core.link.SpecChanges;
-import io.twinlog.core.call.ClusterNames;
-import io.twinlog.core.store.Json;
-import io.twinlog.core.call.LinkChecks;
-import io.twinlog.core.link.LinkSpec;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
-import io.twinlog.core.call.Operator;
 import io.twinlog.core.Refusal;
-import java.util.stream.Stream;
-import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.call.ClusterNames;
+import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.LinkChecks.Preview;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.LinkInfo;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.SpecChanges;
+import io.twinlog.core.store.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -83,7 +83,8 @@ final class AlterCommand extends ClusterCommand {
         AlterLink alter = alteration(now);
         Preview found = preview(cluster, before, alter);
         List<String> changes = new ArrayList<>(found.changes());
-        changes.addAll(SpecChanges.between(now, policy.apply(cluster, before, true).link().spec()));
+        changes.addAll(SpecChanges.between(
+                now, policy.apply(cluster, before, true).link().spec()));
         Preview preview = new Preview(changes, found.addedTopics(), found.droppedTopics(), found.inUse());
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
@@ -92,8 +93,9 @@ final class AlterCommand extends ClusterCommand {
             return;
         }
         if (!preview.inUse().isEmpty() && !dropInUse) {
-            throw new Refusal("Nothing was changed, since link '%s' would drop what is in use: %s.%s If that is meant, add --drop-in-use."
-                    .formatted(now.name(), Text.some(preview.inUse(), 3), commaHint(alter)));
+            throw new Refusal(
+                    "Nothing was changed, since link '%s' would drop what is in use: %s.%s If that is meant, add --drop-in-use."
+                            .formatted(now.name(), Text.some(preview.inUse(), 3), commaHint(alter)));
         }
         LinkInfo info = policy.apply(cluster, cluster.order(alter), false);
         if (name != null || peerName != null) {
@@ -143,14 +145,21 @@ final class AlterCommand extends ClusterCommand {
 
     private String text(LinkSpec link, Preview preview) {
         StringBuilder text = new StringBuilder("Dry run of link '%s': nothing was changed.\n".formatted(link.name()));
-        preview.changes().forEach(change -> text.append("  Would change ").append(change).append(".\n"));
+        preview.changes()
+                .forEach(change -> text.append("  Would change ").append(change).append(".\n"));
         if (!preview.addedTopics().isEmpty()) {
-            text.append("  Would add ").append(Text.some(preview.addedTopics(), NAMES)).append(".\n");
+            text.append("  Would add ")
+                    .append(Text.some(preview.addedTopics(), NAMES))
+                    .append(".\n");
         }
         if (!preview.droppedTopics().isEmpty()) {
-            text.append("  Would drop ").append(Text.some(preview.droppedTopics(), NAMES)).append(".\n");
+            text.append("  Would drop ")
+                    .append(Text.some(preview.droppedTopics(), NAMES))
+                    .append(".\n");
         }
-        preview.inUse().stream().limit(NAMES).forEach(reason -> text.append("  IN USE: ").append(reason).append(".\n"));
+        preview.inUse().stream()
+                .limit(NAMES)
+                .forEach(reason -> text.append("  IN USE: ").append(reason).append(".\n"));
         text.append(Text.more(preview.inUse().size() - NAMES));
         return text + (preview.inUse().isEmpty() || dropInUse ? "" : "It would be refused without --drop-in-use.");
     }

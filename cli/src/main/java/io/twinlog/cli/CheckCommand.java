@@ -1,7 +1,6 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinlog.core.call.Operator.Status;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;

@@ -1,15 +1,15 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.Refusal;
 import java.io.BufferedReader;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.nio.file.Path;
-import io.twinlog.core.Refusal;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Supplier;
-import java.io.UncheckedIOException;
 import picocli.CommandLine.Option;
 
 /** Asks a person at a terminal before a step that cannot be taken back, wherever the output goes. Scripts are never asked. */

@@ -24,11 +24,15 @@ final class ContinueAloneCommand extends ClusterCommand {
             throw new Refusal("If the other cluster has been promoted, continuing here gives two writers; "
                     + "make sure that it is dead, then add --vouch-peer-dead.");
         }
-        confirmation.ask(() -> "If the other cluster has been promoted, both will take writes. Let " + cluster.name() + " continue alone?");
+        confirmation.ask(() -> "If the other cluster has been promoted, both will take writes. Let " + cluster.name()
+                + " continue alone?");
         LinkInfo info = cluster.order(new ContinueAlone(options.link()));
         output.result(
                 LinkText.json(info, cluster),
                 () -> "%s writes link '%s' alone, in generation %d."
-                        .formatted(cluster.subject(), info.link().name(), info.link().generation()));
+                        .formatted(
+                                cluster.subject(),
+                                info.link().name(),
+                                info.link().generation()));
     }
 }

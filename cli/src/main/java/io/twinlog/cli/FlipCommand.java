@@ -1,20 +1,19 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.call.Call;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Links;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.call.Operator;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.FollowFlip;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.call.Operator.StartFlip;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +31,8 @@ abstract class FlipCommand extends ClusterCommand {
 
     @Option(
             names = "--await-yes",
-            description = "For scripts: start and connect now, and give the order when the line 'yes' comes on standard input.")
+            description =
+                    "For scripts: start and connect now, and give the order when the line 'yes' comes on standard input.")
     boolean awaitYes;
 
     abstract StartFlip order(@Nullable String link);
@@ -66,7 +66,9 @@ abstract class FlipCommand extends ClusterCommand {
             failIf(region.failed());
         } else {
             FlipReport report = flip(cluster, order(options.link()).after(startMs, connectMs), "");
-            output.result(FlipText.json(report).put("cluster_name", cluster.name()), () -> FlipText.of(report, cluster.subject()));
+            output.result(
+                    FlipText.json(report).put("cluster_name", cluster.name()),
+                    () -> FlipText.of(report, cluster.subject()));
         }
     }
 
@@ -76,19 +78,19 @@ abstract class FlipCommand extends ClusterCommand {
                 ? cluster.ask(new Operator.ListLinks()).links()
                 : List.of(cluster.ask(new Operator.DescribeLink(options.link())).link());
         return links.stream()
-                        .map(link -> "Link '%s': %s is %s; the other cluster is %s.\n"
-                                .formatted(
-                                        link.name(),
-                                        cluster.name(),
-                                        link.phase().role().replaceFirst("writer|standby", "the $0"),
-                                        cluster.peerName(link)))
-                        .collect(Collectors.joining());
+                .map(link -> "Link '%s': %s is %s; the other cluster is %s.\n"
+                        .formatted(
+                                link.name(),
+                                cluster.name(),
+                                link.phase().role().replaceFirst("writer|standby", "the $0"),
+                                cluster.peerName(link)))
+                .collect(Collectors.joining());
     }
 
     private FlipReport flip(Remote cluster, StartFlip order, String prefix) throws InterruptedException {
         long startNanos = System.nanoTime();
-        Consumer<String> tell = line ->
-                output.progress("[%7s] %s%s".formatted(Text.time((System.nanoTime() - startNanos) / 1_000_000), prefix, line));
+        Consumer<String> tell = line -> output.progress(
+                "[%7s] %s%s".formatted(Text.time((System.nanoTime() - startNanos) / 1_000_000), prefix, line));
         FlipStart.Cluster patient = new FlipStart.Cluster() {
             @Override
             public <R> R insist(Call<R> call) throws InterruptedException {
@@ -162,8 +164,7 @@ abstract class FlipCommand extends ClusterCommand {
 
         @Override
         StartFlip order(@Nullable String link) {
-            return new StartFlip(link, Kind.FAILOVER, dryRun, 0, vouchPeerDead)
-                    .deposingLiveWriter(deposeLiveWriter);
+            return new StartFlip(link, Kind.FAILOVER, dryRun, 0, vouchPeerDead).deposingLiveWriter(deposeLiveWriter);
         }
 
         @Override

@@ -1,15 +1,15 @@
 package io.twinlog.cli;
 
-import java.time.Duration;
-import io.twinlog.core.call.Operator;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.ListLinks;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.call.Operator.StartFlip;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.FlipReport.Kind;
+import java.time.Duration;
 import java.util.List;
 
 /**

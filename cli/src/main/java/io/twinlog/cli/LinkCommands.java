@@ -11,7 +11,6 @@ import io.twinlog.core.call.Operator.ListLinks;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import java.util.List;
 import java.util.Map;
@@ -249,7 +248,8 @@ final class LinkCommands {
 
         @Override
         protected void run(Remote cluster) {
-            confirmation.ask(() -> "Have the other cluster's applications all restarted without the addresses of " + cluster.name() + "?");
+            confirmation.ask(() -> "Have the other cluster's applications all restarted without the addresses of "
+                    + cluster.name() + "?");
             Set<String> reopened =
                     cluster.order(new ClosedListeners.ReopenListeners()).names();
             output.result(

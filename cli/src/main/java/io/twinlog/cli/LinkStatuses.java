@@ -1,18 +1,18 @@
 package io.twinlog.cli;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Futures;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.report.Problem;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinlog.core.call.Operator;
-import io.twinlog.core.report.Problem;
 
 /** The status of the link that was named, or else of each of a cluster's links, with the worst first. */
 record LinkStatuses(Remote cluster, List<LinkStatus> all) {
@@ -28,7 +28,8 @@ record LinkStatuses(Remote cluster, List<LinkStatus> all) {
         return new LinkStatuses(
                 cluster,
                 all.stream()
-                        .sorted(Comparator.comparing(status -> status.problems().stream().noneMatch(Problem::blocking)))
+                        .sorted(Comparator.comparing(
+                                status -> status.problems().stream().noneMatch(Problem::blocking)))
                         .toList());
     }
 
@@ -41,12 +42,18 @@ record LinkStatuses(Remote cluster, List<LinkStatus> all) {
                 .toList();
         output.result(
                 each.size() == 1 ? each.get(0) : Map.of("links", each),
-                () -> all.stream().map(status -> named(status, text.apply(status))).collect(Collectors.joining("\n")));
+                () -> all.stream()
+                        .map(status -> named(status, text.apply(status)))
+                        .collect(Collectors.joining("\n")));
     }
 
     private String named(LinkStatus status, String text) {
         String peer = cluster.nameOf(status.peerClusterId());
-        return text.replace("': this cluster is ", cluster.isNamed() ? "': " + cluster.name() + " is " : "': this cluster is ")
-                .replace("Other cluster: ", peer.equals(status.peerClusterId()) ? "Other cluster: " : "Other cluster (" + peer + "): ");
+        return text.replace(
+                        "': this cluster is ",
+                        cluster.isNamed() ? "': " + cluster.name() + " is " : "': this cluster is ")
+                .replace(
+                        "Other cluster: ",
+                        peer.equals(status.peerClusterId()) ? "Other cluster: " : "Other cluster (" + peer + "): ");
     }
 }

@@ -23,7 +23,10 @@ final class LinkText {
     }
 
     static ObjectNode json(LinkInfo info, Remote cluster) {
-        return json(info.link()).put("cluster_name", cluster.name()).put("peer_name", cluster.peerName(info.link())).set("matching_topics", Json.TEXT.valueToTree(info.topics()));
+        return json(info.link())
+                .put("cluster_name", cluster.name())
+                .put("peer_name", cluster.peerName(info.link()))
+                .set("matching_topics", Json.TEXT.valueToTree(info.topics()));
     }
 
     static String of(LinkInfo info, Remote cluster) {

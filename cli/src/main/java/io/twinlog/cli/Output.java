@@ -25,7 +25,10 @@ public final class Output {
     }
 
     public void result(Object value, Supplier<String> text) {
-        out().println(json ? Json.write(withProducersAsText(value)) : Text.printable(text.get().stripTrailing()));
+        out().println(
+                        json
+                                ? Json.write(withProducersAsText(value))
+                                : Text.printable(text.get().stripTrailing()));
         out().flush();
     }
 
@@ -34,7 +37,8 @@ public final class Output {
         JsonNode tree = Json.TEXT.valueToTree(value);
         for (JsonNode parent : tree.findParents("producer_id")) {
             if (parent.has("producer_epoch")) {
-                ((ObjectNode) parent).put("producer_id", parent.path("producer_id").asText());
+                ((ObjectNode) parent)
+                        .put("producer_id", parent.path("producer_id").asText());
             }
         }
         return tree;

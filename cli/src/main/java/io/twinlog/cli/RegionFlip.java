@@ -1,19 +1,19 @@
 package io.twinlog.cli;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.twinlog.core.report.FlipReport;
-import io.twinlog.core.Futures;
-import io.twinlog.core.store.Json;
-import io.twinlog.core.link.Link;
-import java.util.List;
-import io.twinlog.core.call.NoAnswer;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinlog.core.call.Operator;
+import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.store.Json;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One flip of all of a cluster's links. They flip side by side, and one that is refused holds up no other. */
 record RegionFlip(List<Outcome> outcomes) {
@@ -22,7 +22,10 @@ record RegionFlip(List<Outcome> outcomes) {
     }
 
     /** With neither a report nor an error, the link needed no flip. */
-    record Outcome(String link, @Nullable FlipReport report, @Nullable String error) {}
+    record Outcome(
+            String link,
+            @Nullable FlipReport report,
+            @Nullable String error) {}
 
     static RegionFlip of(Remote cluster, Kind kind, Flip flip) {
         List<Link> links = cluster.ask(new Operator.ListLinks()).links();
@@ -41,7 +44,8 @@ record RegionFlip(List<Outcome> outcomes) {
             return new Outcome(link.name(), flip.of(link.name()), null);
         } catch (Refusal e) {
             boolean writesByRight = link.state().inOffice()
-                    && (kind != Kind.REJOIN || cluster.ask(new Operator.Status(link.name())).peerRole() != null);
+                    && (kind != Kind.REJOIN
+                            || cluster.ask(new Operator.Status(link.name())).peerRole() != null);
             return new Outcome(link.name(), null, writesByRight ? null : Futures.message(e));
         } catch (NoAnswer | InterruptedException e) {
             return new Outcome(link.name(), null, Futures.message(e));

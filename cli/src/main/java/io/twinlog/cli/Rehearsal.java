@@ -3,8 +3,8 @@ package io.twinlog.cli;
 import io.twinlog.client.Dialer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Map;
 import java.net.Socket;
+import java.util.Map;
 
 /**
  * Loads the classes that a flip's command needs, so that the launcher can have the JVM archive them. It dials only a port
@@ -16,7 +16,8 @@ public final class Rehearsal {
     public static void main(String[] none) throws IOException {
         try (Socket reserved = new Socket()) {
             reserved.bind(new InetSocketAddress("127.0.0.1", 0));
-            Twinlog.execute("failover", "--dry-run", "--json", "--bootstrap-server=127.0.0.1:" + reserved.getLocalPort());
+            Twinlog.execute(
+                    "failover", "--dry-run", "--json", "--bootstrap-server=127.0.0.1:" + reserved.getLocalPort());
         }
         Dialer.of(() -> Map.of("security.protocol", "SSL")).channelBuilder().close();
     }

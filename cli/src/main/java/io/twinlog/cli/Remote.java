@@ -1,29 +1,29 @@
 package io.twinlog.cli;
 
 import io.twinlog.client.Carrier;
-import io.twinlog.client.Endpoint;
-import io.twinlog.core.call.Envelope;
-import java.util.concurrent.atomic.AtomicReference;
-import io.twinlog.core.call.ClusterNames;
-import java.util.function.Consumer;
-import io.twinlog.core.Futures;
-import io.twinlog.core.link.Link;
-import java.util.TimerTask;
-import java.util.Timer;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.client.SettingsFile;
+import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.ClusterNames;
+import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
 import java.nio.BufferUnderflowException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -66,7 +66,8 @@ public final class Remote implements AutoCloseable {
 
     /** Sends a call that changes nothing to one broker, and tries no other. */
     public <R> R askBroker(Endpoint broker, Call<R> call) {
-        return Carrier.send(connections, broker, Envelope.of(call, QUESTION_LIMIT, null)).open(call);
+        return Carrier.send(connections, broker, Envelope.of(call, QUESTION_LIMIT, null))
+                .open(call);
     }
 
     /** Sends a call that changes something, once. */
@@ -85,7 +86,8 @@ public final class Remote implements AutoCloseable {
                 new TimerTask() {
                     @Override
                     public void run() {
-                        progress.accept("still asking " + address() + " (" + obstacle + "); 'twinlog status' may say why");
+                        progress.accept(
+                                "still asking " + address() + " (" + obstacle + "); 'twinlog status' may say why");
                     }
                 },
                 FIRST_REMINDER.toMillis(),

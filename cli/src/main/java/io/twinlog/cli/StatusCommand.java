@@ -1,11 +1,9 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.store.Json;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.call.Operator.Status;
-import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;

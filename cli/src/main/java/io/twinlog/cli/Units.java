@@ -11,7 +11,8 @@ import picocli.CommandLine.TypeConversionException;
 /** Reads quantities as people type them. */
 final class Units {
     private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,12}(?:\\.[0-9]+)?) ?([a-z]*)");
-    private static final Map<String, Long> MILLISECONDS = Map.of("ms", 1L, "", 1000L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
+    private static final Map<String, Long> MILLISECONDS =
+            Map.of("ms", 1L, "", 1000L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
     private static final Map<String, Long> BYTES = Map.of("", 1L, "kb", 1000L, "mb", 1_000_000L, "gb", 1_000_000_000L);
 
     private Units() {}

@@ -1,17 +1,17 @@
 package io.twinlog.cli;
 
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.call.Operator;
 import io.twinlog.cli.verify.Share;
 import io.twinlog.cli.verify.Verdict;
 import io.twinlog.cli.verify.Verifier;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,7 +45,10 @@ final class VerifyCommand extends ClusterCommand {
                     "How long a copy that is behind may stand still before that is a difference (${DEFAULT-VALUE}).")
     Duration wait;
 
-    @Option(names = "--since", paramLabel = "TIME", description = "Only from the first record with a timestamp this recent, such as 15m.")
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "Only from the first record with a timestamp this recent, such as 15m.")
     @Nullable
     Duration since;
 
@@ -96,7 +99,9 @@ final class VerifyCommand extends ClusterCommand {
         return compared
                 + compacted
                 + (verdict.identical()
-                        ? (since == null && share.of() == 1 ? "The logs are the same." : "That part of the logs is the same.")
+                        ? (since == null && share.of() == 1
+                                ? "The logs are the same."
+                                : "That part of the logs is the same.")
                         : "The logs DIFFER in "
                                 + Text.count(verdict.differences().size(), "partition") + ":\n")
                 + Text.table(

@@ -1,28 +1,28 @@
 package io.twinlog.cli;
 
-import org.apache.kafka.common.requests.DescribeClusterRequest;
-import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.requests.DescribeClusterResponse;
-import org.apache.kafka.common.message.DescribeClusterResponseData;
-import io.twinlog.core.store.Json;
-import io.twinlog.core.call.Store;
-import org.apache.kafka.common.requests.ApiVersionsResponse;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.protocol.MessageUtil;
 import io.twinlog.client.Dialer;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.call.Operator.StartFlip;
 import io.twinlog.core.call.Reply;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Packet;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +71,8 @@ final class Warmup {
         versions.apiKeys().add(new ApiVersionsResponseData.ApiVersion());
         ApiVersionsResponse.parse(MessageUtil.toByteBufferAccessor(versions, greeting.version()), greeting.version());
         new DescribeClusterRequest(new DescribeClusterRequestData(), (short) 1).serialize();
-        DescribeClusterResponse.parse(MessageUtil.toByteBufferAccessor(new DescribeClusterResponseData(), (short) 1), (short) 1);
+        DescribeClusterResponse.parse(
+                MessageUtil.toByteBufferAccessor(new DescribeClusterResponseData(), (short) 1), (short) 1);
     }
 
     private static void loadJackson() {

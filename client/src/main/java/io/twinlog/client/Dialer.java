@@ -1,8 +1,8 @@
 package io.twinlog.client;
 
-import java.util.Locale;
 import io.twinlog.core.Refusal;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -43,13 +43,17 @@ public interface Dialer {
 
     /** Kafka's message for a misquoted login repeats parts of the password, and would reach logs and {@code status}. */
     private static void checkLogin(AdminClientConfig config) {
-        if (config.getString(AdminClientConfig.SECURITY_PROTOCOL_CONFIG).toUpperCase(Locale.ROOT).startsWith("SASL")) {
+        if (config.getString(AdminClientConfig.SECURITY_PROTOCOL_CONFIG)
+                .toUpperCase(Locale.ROOT)
+                .startsWith("SASL")) {
             String mechanism = config.getString(SaslConfigs.SASL_MECHANISM);
             if (!mechanism.equals(mechanism.toUpperCase(Locale.ROOT))) {
-                throw new Refusal("The setting sasl.mechanism must be in capitals; write " + mechanism.toUpperCase(Locale.ROOT) + ".");
+                throw new Refusal("The setting sasl.mechanism must be in capitals; write "
+                        + mechanism.toUpperCase(Locale.ROOT) + ".");
             }
             if (config.getPassword(SaslConfigs.SASL_JAAS_CONFIG) == null && !hasLoginFile(config)) {
-                throw new Refusal("The setting security.protocol asks for SASL, but there is no login; add sasl.jaas.config.");
+                throw new Refusal(
+                        "The setting security.protocol asks for SASL, but there is no login; add sasl.jaas.config.");
             }
         }
         try {

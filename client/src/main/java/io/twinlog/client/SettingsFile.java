@@ -1,9 +1,9 @@
 package io.twinlog.client;
 
-import java.nio.charset.StandardCharsets;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.Spelling;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -97,7 +97,8 @@ public final class SettingsFile {
                 throw new Refusal("The settings file " + file + " is not UTF-8 text; save it as UTF-8.");
             }
             if (key.toString().contains("\u00A0")) {
-                throw new Refusal("The settings file " + file + " has a no-break space in or beside a setting's name; retype its spaces.");
+                throw new Refusal("The settings file " + file
+                        + " has a no-break space in or beside a setting's name; retype its spaces.");
             }
         });
         Map<String, String> settings = new TreeMap<>();

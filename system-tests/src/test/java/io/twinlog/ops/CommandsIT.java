@@ -134,15 +134,24 @@ class CommandsIT {
         assertThat(sandbox.twinlog(EAST, "verify").get("partitions").asInt()).isEqualTo(6);
 
         long whole = verified("--topics=plain").path("offsets").asLong();
-        List<JsonNode> shares = Stream.of("1/2", "2/2").map(share -> verified("--topics=plain", "--share=" + share)).toList();
+        List<JsonNode> shares = Stream.of("1/2", "2/2")
+                .map(share -> verified("--topics=plain", "--share=" + share))
+                .toList();
         assertThat(shares).allMatch(share -> share.path("partitions").asInt() > 0);
-        assertThat(shares.stream().mapToLong(share -> share.path("offsets").asLong()).sum()).isEqualTo(whole).isPositive();
-        assertThat(verified("--topics=plain", "--since=1h").path("offsets").asLong()).isEqualTo(whole);
-        assertThat(verified("--topics=plain", "--since=1ms").path("offsets").asLong()).isZero();
+        assertThat(shares.stream()
+                        .mapToLong(share -> share.path("offsets").asLong())
+                        .sum())
+                .isEqualTo(whole)
+                .isPositive();
+        assertThat(verified("--topics=plain", "--since=1h").path("offsets").asLong())
+                .isEqualTo(whole);
+        assertThat(verified("--topics=plain", "--since=1ms").path("offsets").asLong())
+                .isZero();
     }
 
     private static JsonNode verified(String... flags) {
-        return sandbox.twinlog(EAST, Stream.concat(Stream.of("verify"), Stream.of(flags)).toArray(String[]::new));
+        return sandbox.twinlog(
+                EAST, Stream.concat(Stream.of("verify"), Stream.of(flags)).toArray(String[]::new));
     }
 
     @Test
@@ -204,7 +213,9 @@ class CommandsIT {
                     .satisfiesExactly(
                             first -> assertThat(first).isEqualTo("the batch is corrupt on this cluster"),
                             second -> assertThat(second).startsWith("it ends at"));
-            assertThat(sandbox.run(WEST, "verify", "--topics", "plain", "--wait", "1s", "--since", "1ms").json().findValuesAsText("reason"))
+            assertThat(sandbox.run(WEST, "verify", "--topics", "plain", "--wait", "1s", "--since", "1ms")
+                            .json()
+                            .findValuesAsText("reason"))
                     .isNotEmpty()
                     .allMatch(reason -> reason.startsWith("it ends at"));
         });

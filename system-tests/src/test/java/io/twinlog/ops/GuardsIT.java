@@ -6,39 +6,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.io.BufferedReader;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.CleanupMode;
-import io.twinlog.lab.sandbox.CommandRun;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
-import java.time.Duration;
-import java.util.HashMap;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.MethodOrderer;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
+import io.twinlog.client.Endpoint;
+import io.twinlog.lab.sandbox.CommandRun;
+import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.BufferedReader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Timeout;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ControllerRegistrationRequestData;
 import org.apache.kafka.common.requests.ControllerRegistrationRequest;
 import org.apache.kafka.common.requests.ControllerRegistrationResponse;
-import org.apache.kafka.common.Uuid;
-import io.twinlog.lab.sandbox.Node;
-import io.twinlog.client.Endpoint;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A pair with a link in each direction, and an operator who makes the mistakes that would do harm. */
 @Timeout(240)
@@ -66,12 +66,14 @@ class GuardsIT {
     @Order(1)
     void aWrongListenerIsRefusedAndARetiredControllerIsNoObstacle() {
         Map.of("CLEINTS", "did you mean CLIENTS", Node.INTERNAL, "replicate over it", Node.PEER, "reaches it there")
-                .forEach((listener, reason) -> assertThatThrownBy(() -> sandbox.createLink("main", EAST, "--follow-listener", listener))
+                .forEach((listener, reason) -> assertThatThrownBy(
+                                () -> sandbox.createLink("main", EAST, "--follow-listener", listener))
                         .hasMessageContaining(reason));
         registerControllerWithoutAgent();
 
         sandbox.link("--topics=main.*", "--groups=main.*", "--name=london", "--standby-name=dublin");
-        assertThatThrownBy(() -> sandbox.createLink("back", WEST, "--topics=back.*", "--groups=back.*", "--follow-listener=clients"))
+        assertThatThrownBy(() -> sandbox.createLink(
+                        "back", WEST, "--topics=back.*", "--groups=back.*", "--follow-listener=clients"))
                 .hasMessageContaining("it follows link 'main'");
         sandbox.createLink("back", WEST, "--topics=back.*", "--groups=back.*", "--principals=");
         assertRefused(alter(WEST, "--follow-listener", Node.INTERNAL), "replicate over it");
@@ -88,27 +90,36 @@ class GuardsIT {
                 var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             Applications.send(producer, "main.written", "k", "v");
             consumer.subscribe(List.of("main.read"));
-            await().atMost(LIMIT).pollInSameThread().until(() -> consumer.poll(Duration.ofMillis(100)).isEmpty() && !consumer.assignment().isEmpty());
+            await().atMost(LIMIT)
+                    .pollInSameThread()
+                    .until(() -> consumer.poll(Duration.ofMillis(100)).isEmpty()
+                            && !consumer.assignment().isEmpty());
 
-            assertRefused(alter(EAST, "--topics", "main.written,main.read"), "no topic would be left", "A comma does not");
+            assertRefused(
+                    alter(EAST, "--topics", "main.written,main.read"), "no topic would be left", "A comma does not");
             assertRefused(alter(WEST, "--exclude-topics", "main.written"), "main.written was written");
             assertRefused(alter(EAST, "--exclude-topics", "main.read"), "read by group main.readers");
             assertRefused(alter(EAST, "--groups", "other.*"), "main.readers has members");
-            assertThat(alter(WEST, "--exclude-topics", "main.idle", "--throttle", "1MB", "--dry-run").orThrow().json().path("dropped_topics"))
+            assertThat(alter(WEST, "--exclude-topics", "main.idle", "--throttle", "1MB", "--dry-run")
+                            .orThrow()
+                            .json()
+                            .path("dropped_topics"))
                     .hasToString("[\"main.idle\"]");
             assertThat(sandbox.twinlog(EAST, "history").toString()).doesNotContain("link-altered");
             assertThat(topics()).hasSize(4);
 
             alter(EAST, "--exclude-topics", "main.idle").orThrow();
             awaitPromotable(WEST, "main");
-            alter(EAST, "--exclude-topics", "main.idle|main.read", "--drop-in-use").orThrow();
+            alter(EAST, "--exclude-topics", "main.idle|main.read", "--drop-in-use")
+                    .orThrow();
             assertThat(topics()).containsExactlyInAnyOrder("main.written", "main.fees");
         }
         sandbox.twinlog(WEST, "link", "pause", "--link=main");
         sandbox.twinlog(WEST, "link", "resume", "--link=main");
-        await().atMost(LIMIT).untilAsserted(() -> assertThat(sandbox.twinlog(EAST, "history").findValuesAsText("summary"))
-                .anyMatch(summary -> summary.endsWith("changed topics.exclude from [] to [\"main.idle\"]."))
-                .anyMatch(summary -> summary.endsWith("changed paused from false to true.")));
+        await().atMost(LIMIT)
+                .untilAsserted(() -> assertThat(sandbox.twinlog(EAST, "history").findValuesAsText("summary"))
+                        .anyMatch(summary -> summary.endsWith("changed topics.exclude from [] to [\"main.idle\"]."))
+                        .anyMatch(summary -> summary.endsWith("changed paused from false to true.")));
     }
 
     @Test
@@ -122,12 +133,18 @@ class GuardsIT {
         terminal.getOutputStream().flush();
 
         assertThat(new String(terminal.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-                .contains("dublin is the standby; the other cluster is london", "make dublin the writer? [y/N]", "Nothing was changed");
+                .contains(
+                        "dublin is the standby; the other cluster is london",
+                        "make dublin the writer? [y/N]",
+                        "Nothing was changed");
         assertThat(roles(WEST)).containsEntry("main", "standby");
 
-        Process script = new ProcessBuilder("sh", "-c", command.replace("switchover", "switchover --dry-run --await-yes")).start();
+        Process script = new ProcessBuilder(
+                        "sh", "-c", command.replace("switchover", "switchover --dry-run --await-yes"))
+                .start();
         BufferedReader lines = script.inputReader();
-        assertThat(lines.lines().filter(line -> line.startsWith("Ready;")).findFirst()).isPresent();
+        assertThat(lines.lines().filter(line -> line.startsWith("Ready;")).findFirst())
+                .isPresent();
         assertThat(script.waitFor(1, TimeUnit.SECONDS)).isFalse();
         script.getOutputStream().write("yes\n".getBytes(StandardCharsets.UTF_8));
         script.getOutputStream().flush();
@@ -143,7 +160,8 @@ class GuardsIT {
         JsonNode first = sandbox.twinlog(EAST, "switchover", "--all-links");
         assertThat(first.path("cluster_name").asText()).isEqualTo("london");
         assertThat(first.findValuesAsText("kind")).containsExactly("switchover");
-        assertThat(withoutTimes(sandbox.twinlog(EAST, "switchover", "--all-links"))).isEqualTo(withoutTimes(first));
+        assertThat(withoutTimes(sandbox.twinlog(EAST, "switchover", "--all-links")))
+                .isEqualTo(withoutTimes(first));
         assertThat(roles(EAST)).isEqualTo(Map.of("main", "writer", "back", "writer"));
         sandbox.twinlog(WEST, "rejoin", "--all-links");
     }
@@ -152,7 +170,8 @@ class GuardsIT {
     @Order(5)
     void aRegionFailsOverAtOnceAndItsOldWriterLeavesNoHalfCommitAndNoSecondWriter() {
         alter(EAST, "--follow-listener", "").orThrow();
-        assertRefused(alter(EAST, "--exclude-topics", "main.idle|main.read|main.fees"), "listener CLIENTS has followed");
+        assertRefused(
+                alter(EAST, "--exclude-topics", "main.idle|main.read|main.fees"), "listener CLIENTS has followed");
         awaitPromotable(WEST, "main");
         var bank = east.begin("bank", "main.written", "debit");
         Applications.send(bank, "main.fees", "k", "fee");
@@ -162,7 +181,8 @@ class GuardsIT {
         sandbox.kill(EAST);
         bank.close(Duration.ZERO);
 
-        assertThat(sandbox.twinlog(WEST, "failover", "--all-links").findValuesAsText("kind")).containsExactly("failover", "failover");
+        assertThat(sandbox.twinlog(WEST, "failover", "--all-links").findValuesAsText("kind"))
+                .containsExactly("failover", "failover");
         assertThat(roles(WEST)).isEqualTo(Map.of("main", "writer", "back", "writer"));
         sandbox.twinlog(WEST, "link", "delete", "--link=main");
         sandbox.start(EAST);
@@ -171,12 +191,14 @@ class GuardsIT {
 
         assertThat(east.read("main.written")).contains("k=debit");
         assertThat(east.read("main.fees")).containsExactly("k=fee");
-        Map<String, Object> impatient = Map.of("max.block.ms", 3000, "request.timeout.ms", 2000, "delivery.timeout.ms", 3000);
+        Map<String, Object> impatient =
+                Map.of("max.block.ms", 3000, "request.timeout.ms", 2000, "delivery.timeout.ms", 3000);
         Applications formerClients = new Applications(sandbox, sandbox.east().clients());
         try (var producer = formerClients.producer(impatient)) {
             assertThatThrownBy(() -> Applications.send(producer, "main.written", "k", "stray"));
         }
-        assertThat(sandbox.twinlog(EAST, "link", "reopen-listeners").path("reopened")).hasToString("[\"CLIENTS\"]");
+        assertThat(sandbox.twinlog(EAST, "link", "reopen-listeners").path("reopened"))
+                .hasToString("[\"CLIENTS\"]");
         try (var producer = formerClients.producer(Map.of())) {
             Applications.send(producer, "main.written", "k", "welcome");
         }
@@ -185,12 +207,22 @@ class GuardsIT {
     /** What a controller leaves behind that ran before Twinlog was installed. */
     private static void registerControllerWithoutAgent() {
         var node = new ControllerRegistrationRequestData().setControllerId(999).setIncarnationId(Uuid.randomUuid());
-        node.listeners().add(new ControllerRegistrationRequestData.Listener().setName(Node.CONTROLLER).setHost("127.0.0.1").setPort(1));
-        node.features().add(new ControllerRegistrationRequestData.Feature().setName("metadata.version").setMinSupportedVersion((short) 7).setMaxSupportedVersion((short) 100));
+        node.listeners()
+                .add(new ControllerRegistrationRequestData.Listener()
+                        .setName(Node.CONTROLLER)
+                        .setHost("127.0.0.1")
+                        .setPort(1));
+        node.features()
+                .add(new ControllerRegistrationRequestData.Feature()
+                        .setName("metadata.version")
+                        .setMinSupportedVersion((short) 7)
+                        .setMaxSupportedVersion((short) 100));
         Endpoint controller = Endpoint.parse(sandbox.east().controllers().get(0).address(Node.CONTROLLER));
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
             ControllerRegistrationResponse answer = connections.with(
-                    controller, LIMIT, connection -> connection.call(new ControllerRegistrationRequest.Builder(node), LIMIT));
+                    controller,
+                    LIMIT,
+                    connection -> connection.call(new ControllerRegistrationRequest.Builder(node), LIMIT));
             assertThat(answer.data().errorCode()).isZero();
         }
     }
@@ -203,20 +235,31 @@ class GuardsIT {
 
     private static Map<String, String> roles(String cluster) {
         Map<String, String> roles = new HashMap<>();
-        sandbox.twinlog(cluster, "status").path("links").forEach(link -> roles.put(link.path("link").asText(), link.path("role").asText()));
+        sandbox.twinlog(cluster, "status")
+                .path("links")
+                .forEach(link ->
+                        roles.put(link.path("link").asText(), link.path("role").asText()));
         return roles;
     }
 
     private static void awaitPromotable(String cluster, String link) {
-        await().atMost(LIMIT).until(() -> sandbox.twinlog(cluster, "status", "--link", link).path("promotable").asBoolean());
+        await().atMost(LIMIT)
+                .until(() -> sandbox.twinlog(cluster, "status", "--link", link)
+                        .path("promotable")
+                        .asBoolean());
     }
 
     private static List<String> topics() {
-        return sandbox.twinlog(EAST, "link", "describe", "--link=main").path("matching_topics").findValuesAsText("name");
+        return sandbox.twinlog(EAST, "link", "describe", "--link=main")
+                .path("matching_topics")
+                .findValuesAsText("name");
     }
 
     private static CommandRun alter(String cluster, String... flags) {
-        return sandbox.run(cluster, Stream.concat(Stream.of("link", "alter", "--link=main"), Stream.of(flags)).toArray(String[]::new));
+        return sandbox.run(
+                cluster,
+                Stream.concat(Stream.of("link", "alter", "--link=main"), Stream.of(flags))
+                        .toArray(String[]::new));
     }
 
     private static void assertRefused(CommandRun run, String... words) {

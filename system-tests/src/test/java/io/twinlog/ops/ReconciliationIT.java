@@ -164,7 +164,8 @@ class ReconciliationIT {
         assertThat(lost.path("groups")).hasToString("{\"auditor\":2}");
         JsonNode window = lost.path("window");
         assertThat(window.path("kept_until_ms").asLong()).isBetween(cutAtMs - LIMIT.toMillis(), cutAtMs);
-        assertThat(window.path("lost_until_ms").asLong()).isGreaterThan(window.path("last_timestamp_ms").asLong());
+        assertThat(window.path("lost_until_ms").asLong())
+                .isGreaterThan(window.path("last_timestamp_ms").asLong());
     }
 
     @Test

@@ -1,10 +1,8 @@
 package io.twinlog.agent.broker;
 
-import io.twinlog.agent.controller.AgentFeature;
-import org.apache.kafka.metadata.ControllerRegistration;
-import org.apache.kafka.common.internals.Topic;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
+import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
@@ -20,9 +18,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import kafka.server.BrokerServer;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.metadata.ControllerRegistration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,7 +142,8 @@ public final class Broker implements LocalCluster {
     }
 
     public List<ControllerRegistration> controllers(MetadataImage image) {
-        return AgentFeature.voters(image.cluster().controllers().values(), server.raftManager().client());
+        return AgentFeature.voters(
+                image.cluster().controllers().values(), server.raftManager().client());
     }
 
     public BrokerServer server() {

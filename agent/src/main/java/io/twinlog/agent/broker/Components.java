@@ -1,11 +1,11 @@
 package io.twinlog.agent.broker;
 
-import io.twinlog.agent.links.LinkGuards;
-import io.twinlog.agent.links.Naming;
 import io.twinlog.agent.fence.Fence;
 import io.twinlog.agent.fence.SuffixAnswers;
 import io.twinlog.agent.fence.UncutPartitions;
 import io.twinlog.agent.follow.Following;
+import io.twinlog.agent.links.LinkGuards;
+import io.twinlog.agent.links.Naming;
 import io.twinlog.agent.point.RecoveryPoints;
 import io.twinlog.agent.producers.Codecs;
 import io.twinlog.agent.producers.Handover;

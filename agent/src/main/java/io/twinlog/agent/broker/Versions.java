@@ -73,7 +73,8 @@ final class Versions implements Component {
                 && !view.links().isEmpty()
                 && view.protocol()
                         < AgentFeature.spokenByAll(
-                                nodes.brokers().values(), broker.controllers(broker.view().image()))) {
+                                nodes.brokers().values(),
+                                broker.controllers(broker.view().image()))) {
             // Any commit raises the level, and an idle link makes none.
             Link link = view.links().get(0);
             broker.network().call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, Map.of()), TIMEOUT);

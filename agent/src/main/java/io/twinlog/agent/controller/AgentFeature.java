@@ -1,7 +1,5 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.common.network.ListenerName;
-import org.apache.kafka.raft.RaftClient;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.sync.Names;
@@ -14,11 +12,13 @@ import java.util.Optional;
 import org.apache.kafka.common.feature.Features;
 import org.apache.kafka.common.feature.SupportedVersionRange;
 import org.apache.kafka.common.metadata.FeatureLevelRecord;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.VersionRange;
+import org.apache.kafka.raft.RaftClient;
 
 /**
  * The feature level that is the cluster's protocol version for as long as it has a link. Kafka keeps out every node that
@@ -43,10 +43,12 @@ public final class AgentFeature {
     }
 
     /** A controller stays registered after it has left the quorum, and Kafka 4.3 cannot unregister it. */
-    public static List<ControllerRegistration> voters(Collection<ControllerRegistration> registered, RaftClient<?> raft) {
+    public static List<ControllerRegistration> voters(
+            Collection<ControllerRegistration> registered, RaftClient<?> raft) {
         return registered.stream()
                 .filter(node -> node.listeners().keySet().stream()
-                        .anyMatch(listener -> raft.voterNode(node.id(), ListenerName.normalised(listener)).isPresent()))
+                        .anyMatch(listener -> raft.voterNode(node.id(), ListenerName.normalised(listener))
+                                .isPresent()))
                 .toList();
     }
 

@@ -1,14 +1,14 @@
 package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
-import java.util.stream.Collectors;
-import org.apache.kafka.coordinator.group.Group;
-import java.util.HashMap;
-import io.twinlog.core.link.LinkSpec;
-import java.util.List;
 import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.link.LinkSpec;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.image.TopicImage;
 
 /** Which groups of a link have members at this broker's coordinators. */
@@ -35,7 +35,12 @@ public final class LiveGroups {
         for (String name : shard.names()) {
             Group group = shard.group(name);
             if (group != null && !group.isEmpty()) {
-                live.put(name, topics.stream().map(LocalCluster.Topic::name).filter(group::isSubscribedToTopic).collect(Collectors.toSet()));
+                live.put(
+                        name,
+                        topics.stream()
+                                .map(LocalCluster.Topic::name)
+                                .filter(group::isSubscribedToTopic)
+                                .collect(Collectors.toSet()));
             }
         }
         return live;

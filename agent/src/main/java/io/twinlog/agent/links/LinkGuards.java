@@ -1,27 +1,27 @@
 package io.twinlog.agent.links;
 
-import io.twinlog.agent.call.Access;
-import io.twinlog.core.call.Address;
 import io.twinlog.agent.broker.Broker;
-import org.apache.kafka.metadata.BrokerRegistration;
-import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.groups.LiveGroups;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.Spelling;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import java.time.Duration;
-import io.twinlog.core.link.Link;
 import io.twinlog.core.call.LinkChecks;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import io.twinlog.core.Refusal;
 import java.util.Set;
-import io.twinlog.core.Spelling;
-import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.common.TopicPartition;
 import java.util.TreeSet;
-import io.twinlog.core.call.Unsupported;
-import io.twinlog.agent.groups.LiveGroups;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Answers this broker's part of the checks before a link is made or changed. */
@@ -35,7 +35,11 @@ public final class LinkGuards implements Component {
         this.broker = broker;
         broker.calls().serve(LinkChecks.FindUse.class, Access.NODE, (call, caller) -> findUse(call.now(), call.next()));
         broker.calls().serve(LinkChecks.CheckListeners.class, Access.NODE, (call, caller) -> {
-            checkListeners(call.spec(), caller.context() == null ? "" : caller.context().listenerName.value());
+            checkListeners(
+                    call.spec(),
+                    caller.context() == null
+                            ? ""
+                            : caller.context().listenerName.value());
             return Done.DONE;
         });
     }
@@ -54,23 +58,30 @@ public final class LinkGuards implements Component {
     private void checkListeners(LinkSpec spec, String reachedOn) {
         for (String wanted : spec.followingListeners()) {
             String listener = ClosedListeners.normal(wanted);
-            String refused = "Listener " + listener + " of cluster " + broker.service(Naming.class).ownName() + " cannot follow the link, since ";
-            for (BrokerRegistration node : broker.view().image().cluster().brokers().values()) {
+            String refused = "Listener " + listener + " of cluster "
+                    + broker.service(Naming.class).ownName() + " cannot follow the link, since ";
+            for (BrokerRegistration node :
+                    broker.view().image().cluster().brokers().values()) {
                 if (!node.listeners().containsKey(listener)) {
                     throw new Refusal(refused + "broker " + node.id() + " has no such listener; did you mean "
                             + Spelling.nearest(listener, node.listeners().keySet()) + "?");
                 }
             }
-            if (listener.equals(broker.server().config().interBrokerListenerName().value())) {
-                throw new Refusal(refused + "its brokers replicate over it; give applications a listener of their own.");
+            if (listener.equals(
+                    broker.server().config().interBrokerListenerName().value())) {
+                throw new Refusal(
+                        refused + "its brokers replicate over it; give applications a listener of their own.");
             }
             if (listener.equals(reachedOn)) {
-                throw new Refusal(refused + "the other cluster reaches it there; use separate listeners for applications and for the link.");
+                throw new Refusal(
+                        refused
+                                + "the other cluster reaches it there; use separate listeners for applications and for the link.");
             }
             for (Link other : broker.links()) {
                 if (!other.spec().id().equals(spec.id())
                         && other.spec().followingListeners().stream().anyMatch(listener::equalsIgnoreCase)) {
-                    throw new Refusal(refused + "it follows link '" + other.name() + "'; give each link a listener of its own.");
+                    throw new Refusal(
+                            refused + "it follows link '" + other.name() + "'; give each link a listener of its own.");
                 }
             }
         }
@@ -81,15 +92,19 @@ public final class LinkGuards implements Component {
         Set<String> reasons = new TreeSet<>();
         for (TopicImage topic : broker.view().image().topics().topicsByName().values()) {
             if (dropped.test(topic.name())) {
-                topic.partitions().keySet().forEach(index -> writing(new TopicPartition(topic.name(), index))
-                        .ifPresent(reason -> reasons.add("topic " + topic.name() + " " + reason)));
+                topic.partitions()
+                        .keySet()
+                        .forEach(index -> writing(new TopicPartition(topic.name(), index))
+                                .ifPresent(reason -> reasons.add("topic " + topic.name() + " " + reason)));
             }
         }
         LiveGroups.topicsByGroup(broker, now).forEach((group, topics) -> {
             if (!next.coversGroup(group)) {
                 reasons.add("group " + group + " has members");
             }
-            topics.stream().filter(dropped).forEach(topic -> reasons.add("topic " + topic + " is read by group " + group));
+            topics.stream()
+                    .filter(dropped)
+                    .forEach(topic -> reasons.add("topic " + topic + " is read by group " + group));
         });
         return new LinkChecks.Use(List.copyOf(reasons));
     }

@@ -1,12 +1,12 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
@@ -178,7 +178,8 @@ final class Cutter {
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
             if (!keepsTransactions(link)) {
-                leader.endBelow(Logs.lineage(leader.log()).startOfBand(link.state().localBand()), decided);
+                leader.endBelow(
+                        Logs.lineage(leader.log()).startOfBand(link.state().localBand()), decided);
             }
         });
         if (!finished) {

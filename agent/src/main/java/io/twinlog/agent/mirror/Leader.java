@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -12,6 +11,7 @@ import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
@@ -210,7 +210,9 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
             // Its coordinator refuses what it still sends, and some clients cannot take a new epoch after their abort.
             short producerEpoch = (short) producer.producerEpoch();
             boolean committed = committedEpochs.getOrDefault(producer.producerId(), -1) == producer.producerEpoch();
-            var marker = new EndTransactionMarker(committed ? ControlRecordType.COMMIT : ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
+            var marker = new EndTransactionMarker(
+                    committed ? ControlRecordType.COMMIT : ControlRecordType.ABORT,
+                    Math.max(0, producer.coordinatorEpoch()));
             append(
                     MemoryRecords.withEndTransactionMarker(
                             log().logEndOffset(),

@@ -1,22 +1,22 @@
 package io.twinlog.agent.records;
 
-import java.util.HashMap;
-import org.apache.kafka.image.MetadataImage;
-import java.util.Optional;
-import org.apache.kafka.image.TopicImage;
-import io.twinlog.client.Endpoint;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
 
 /** A compacted topic of Twinlog's own, replicated like the cluster's group offsets. Nothing in it expires. */
 final class OwnTopic {
@@ -54,9 +54,12 @@ final class OwnTopic {
         TopicImage topic = image.topics().getTopic(name);
         Map<Integer, String> leaders = new HashMap<>();
         if (topic != null) {
-            topic.partitions().forEach((index, partition) -> Optional.ofNullable(image.cluster().broker(partition.leader))
-                    .flatMap(leader -> leader.node(listener))
-                    .ifPresent(node -> leaders.put(index, Endpoint.of(node).toString())));
+            topic.partitions()
+                    .forEach((index, partition) -> Optional.ofNullable(
+                                    image.cluster().broker(partition.leader))
+                            .flatMap(leader -> leader.node(listener))
+                            .ifPresent(
+                                    node -> leaders.put(index, Endpoint.of(node).toString())));
         }
         return leaders;
     }

@@ -1,7 +1,5 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.link.Change;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -12,6 +10,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Producers;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
@@ -28,6 +27,7 @@ import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import scala.Option;
 
 /**

@@ -1,14 +1,14 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.call.Address;
-import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Caller;
+import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Listing;
@@ -213,7 +213,9 @@ final class QuarantineStore implements Quarantine {
             Address leader = LogCalls.leaderOf(broker, pieces.name(), partition);
             // A call to itself would encode and decode the piece twice more.
             return leader.equals(new Address.Broker(broker.brokerId()))
-                    ? Futures.await(broker.calls().runOwn(call, new Caller("Broker:" + broker.brokerId(), null)).exceptionallyCompose(moved -> broker.network().call(leader, call, LogCalls.TIMEOUT)))
+                    ? Futures.await(broker.calls()
+                            .runOwn(call, new Caller("Broker:" + broker.brokerId(), null))
+                            .exceptionallyCompose(moved -> broker.network().call(leader, call, LogCalls.TIMEOUT)))
                     : broker.network().await(leader, call, LogCalls.TIMEOUT);
         });
         return Utils.toList(MemoryRecords.readableRecords(ByteBuffer.wrap(read.batches()))

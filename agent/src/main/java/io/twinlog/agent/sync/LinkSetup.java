@@ -1,10 +1,10 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.links.LinkGuards;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.AgentFeature;
+import io.twinlog.agent.links.LinkGuards;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
@@ -82,9 +82,7 @@ final class LinkSetup {
     }
 
     private void checkEveryNode(MetadataImage image) {
-        AgentFeature.checkEveryNode(
-                image.cluster().brokers().values(),
-                broker.controllers(image));
+        AgentFeature.checkEveryNode(image.cluster().brokers().values(), broker.controllers(image));
     }
 
     /** @param altered the link as it is, if this is a change of it: its present topics are not in question */

@@ -1,9 +1,7 @@
 package org.apache.kafka.controller;
 
-import io.twinlog.agent.controller.AgentFeature;
-import org.apache.kafka.controller.Controller;
-import org.apache.kafka.controller.QuorumController;
 import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.controller.AgentFeature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -210,6 +208,7 @@ public final class TwinlogQuorum {
     }
 
     public Collection<ControllerRegistration> controllers() {
-        return AgentFeature.voters(controller.clusterControl().controllerRegistrations().values(), raft);
+        return AgentFeature.voters(
+                controller.clusterControl().controllerRegistrations().values(), raft);
     }
 }

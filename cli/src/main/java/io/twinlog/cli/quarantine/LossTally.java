@@ -1,10 +1,10 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.report.FlipReport.LossWindow;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.FlipReport.LossWindow;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;

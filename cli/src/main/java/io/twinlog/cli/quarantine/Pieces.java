@@ -1,15 +1,15 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
+import io.twinlog.cli.Remote;
+import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Quarantined;
-import io.twinlog.cli.Remote;
+import io.twinlog.core.call.Quarantined.ReadQuarantine;
+import io.twinlog.core.call.Unsupported;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import io.twinlog.core.call.Unsupported;
-import io.twinlog.client.Endpoint;
-import io.twinlog.core.call.Quarantined.ReadQuarantine;
 
 /** Fetches a quarantine's pieces from the brokers that hold them. Any other broker would serve them too, but second-hand. */
 final class Pieces {

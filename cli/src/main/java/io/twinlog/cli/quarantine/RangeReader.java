@@ -1,9 +1,6 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.concurrent.Semaphore;
-import io.twinlog.cli.Remote;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -28,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Decodes one saved range, a piece at a time. The earlier parts of its transactions come first. */
 final class RangeReader {
     /** Several ranges are read ahead, and each may keep this much. */
-    private static final long KEPT_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+    private static final long KEPT_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
     private final Saved saved;
     private final LongFunction<byte[]> pieces;

@@ -1,18 +1,18 @@
 package io.twinlog.cli.verify;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import io.twinlog.client.Endpoint;
-import java.util.concurrent.Executor;
 import io.twinlog.core.Futures;
-import org.apache.kafka.common.KafkaException;
+import io.twinlog.core.call.NoAnswer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import io.twinlog.core.call.NoAnswer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads partitions from one leader of each cluster, both at once, for as long as their comparisons move on.
@@ -25,7 +25,8 @@ record Reading(Side here, Side there, @Nullable Long sinceMs, Executor farSide) 
     void read(Endpoint ourLeader, Endpoint theirLeader, List<Comparison> group) {
         try {
             List<Comparison> reading = new ArrayList<>();
-            var ranges = both(() -> here.ranges(ourLeader, group, sinceMs), () -> there.ranges(theirLeader, group, sinceMs));
+            var ranges =
+                    both(() -> here.ranges(ourLeader, group, sinceMs), () -> there.ranges(theirLeader, group, sinceMs));
             for (Comparison one : group) {
                 Side.Held ours = ranges.ours().get(one.partition);
                 Side.Held theirs = ranges.theirs().get(one.partition);

@@ -1,11 +1,9 @@
 package io.twinlog.cli.verify;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,9 +21,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a link's partitions on both clusters. It works in rounds: look up the leaders, read as far as both copies
@@ -33,14 +30,16 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  */
 public final class Verifier {
     /** Each has a fetch under way on both clusters, and needs room for the answers. */
-    private static final int THREADS = (int) Math.max(4, Math.min(64, Runtime.getRuntime().maxMemory() / (64 << 20)));
+    private static final int THREADS =
+            (int) Math.max(4, Math.min(64, Runtime.getRuntime().maxMemory() / (64 << 20)));
 
     private static final int MOST_PARTITIONS_A_REQUEST = 500;
     private static final Duration ROUND_PAUSE = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
     /** @param sinceMs where to start by the records' timestamps; null for the whole logs */
-    public record Scope(Predicate<String> topics, Share share, @Nullable Long sinceMs) {}
+    public record Scope(
+            Predicate<String> topics, Share share, @Nullable Long sinceMs) {}
 
     private record Leaders(Endpoint here, Endpoint there) {}
 

@@ -2,22 +2,22 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
-import java.util.ArrayList;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LinkChecks;
+import io.twinlog.core.call.LinkChecks.Preview;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.ClosedListeners;
-import java.util.concurrent.CompletableFuture;
-import io.twinlog.core.call.Done;
-import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.link.LinkSpec;
-import java.util.List;
-import io.twinlog.core.call.LocalCluster;
-import java.util.Objects;
-import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.SpecChanges;
-import io.twinlog.core.call.LinkChecks.Preview;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** Tells what an alteration would do, after the checks that it would have to pass. */
 final class AlterPreview {
@@ -35,16 +35,21 @@ final class AlterPreview {
 
     CompletableFuture<Preview> of(Operator.AlterLink call) {
         Link link = site.named(call.link());
-        List<String> addresses = Objects.requireNonNullElse(call.peerBootstrap(), link.spec().peerBootstrap());
+        List<String> addresses =
+                Objects.requireNonNullElse(call.peerBootstrap(), link.spec().peerBootstrap());
         LinkSpec next = Specs.withPeer(Specs.altered(link.spec(), call), addresses);
         Link readdressed = new Link(Specs.withPeer(link.spec(), addresses), link.state());
         CompletableFuture<?> reached = readdressed.equals(link)
                 ? completedFuture(Done.DONE)
                 : peers.reachPeer(next)
-                        .thenCompose(id -> site.call(Address.peer(next), new LinkChecks.CheckListeners(next), Site.LONG));
+                        .thenCompose(
+                                id -> site.call(Address.peer(next), new LinkChecks.CheckListeners(next), Site.LONG));
         return reached.thenCompose(done -> shared(readdressed, call))
                 .thenApply(found -> new Preview(
-                        SpecChanges.between(link.spec(), next), found.addedTopics(), found.droppedTopics(), found.inUse()));
+                        SpecChanges.between(link.spec(), next),
+                        found.addedTopics(),
+                        found.droppedTopics(),
+                        found.inUse()));
     }
 
     private CompletableFuture<Preview> shared(Link link, Operator.AlterLink call) {
@@ -64,12 +69,14 @@ final class AlterPreview {
         Change change = LinkChanges.wanted(link, call, "");
         LinkSpec next = change.spec();
         List<String> now = names(site.cluster.topics(link.name()));
-        List<String> dropped = now.stream().filter(topic -> !next.coversTopic(topic)).toList();
+        List<String> dropped =
+                now.stream().filter(topic -> !next.coversTopic(topic)).toList();
         return changes.check(link, change).thenCompose(fit -> {
             List<String> added = fit.map(both -> names(both.writer().topics())).orElse(now).stream()
                     .filter(topic -> !link.spec().coversTopic(topic))
                     .toList();
-            boolean drops = !dropped.isEmpty() || !next.groups().equals(link.spec().groups());
+            boolean drops =
+                    !dropped.isEmpty() || !next.groups().equals(link.spec().groups());
             return (drops ? findUse(link, next) : completedFuture(List.<String>of())).thenApply(used -> {
                 List<String> inUse = new ArrayList<>(used);
                 if (!dropped.isEmpty()) {

@@ -2,8 +2,6 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Optional;
-import io.twinlog.core.link.SpecChanges;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -12,9 +10,11 @@ import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.SpecChanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -80,7 +80,8 @@ final class LinkChanges {
         int revision = link.state().agreement().revision() + 1;
         return check(link, change)
                 .thenCompose(fit -> isHarmless(link, change)
-                        ? commit(Transitions.tune(link, change.spec(), orderedBy), orderedBy).thenApply(stored -> Done.DONE)
+                        ? commit(Transitions.tune(link, change.spec(), orderedBy), orderedBy)
+                                .thenApply(stored -> Done.DONE)
                         : change(link, change))
                 .thenCompose(done -> awaitCopy(link, revision));
     }
@@ -105,7 +106,8 @@ final class LinkChanges {
 
     /** Checks both clusters as for a new link, if the change needs that. */
     CompletableFuture<Optional<LinkCreation.Fit>> check(Link link, Change change) {
-        if (isHarmless(link, change) && link.spec().followingListeners().containsAll(change.spec().followingListeners())) {
+        if (isHarmless(link, change)
+                && link.spec().followingListeners().containsAll(change.spec().followingListeners())) {
             return completedFuture(Optional.empty());
         }
         if (!change.spec().topics().equals(link.spec().topics())) {
@@ -174,9 +176,10 @@ final class LinkChanges {
                         throw Words.peerSilent(link, failure, "if it is gone for good, repeat with --vouch-peer-dead");
                     }
                     if (failure == null && news.link() == null && mayHaveBeenReplaced(link) && !call.vouchPeerDead()) {
-                        throw new Refusal("The other cluster no longer has link '" + link.name()
-                                + "', and may have taken over first, so deleting it here could give two writers;"
-                                + " if no application writes these topics there, run 'twinlog link delete --vouch-peer-dead'.");
+                        throw new Refusal(
+                                "The other cluster no longer has link '" + link.name()
+                                        + "', and may have taken over first, so deleting it here could give two writers;"
+                                        + " if no application writes these topics there, run 'twinlog link delete --vouch-peer-dead'.");
                     }
                     if (failure != null || news.link() == null) {
                         return deleteAlone(

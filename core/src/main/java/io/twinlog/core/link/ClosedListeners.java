@@ -1,15 +1,15 @@
 package io.twinlog.core.link;
 
 import io.twinlog.core.call.Call;
-import java.util.stream.Collectors;
+import io.twinlog.core.store.StateCodec;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import io.twinlog.core.store.StateCodec;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The listeners that followed a link which this cluster did not write when it was deleted. Running clients still know
@@ -63,7 +63,9 @@ public record ClosedListeners(Set<String> names, Map<String, Set<String>> former
     }
 
     private static Set<String> following(Link link) {
-        return link.spec().followingListeners().stream().map(ClosedListeners::normal).collect(Collectors.toSet());
+        return link.spec().followingListeners().stream()
+                .map(ClosedListeners::normal)
+                .collect(Collectors.toSet());
     }
 
     public static String normal(String listener) {

@@ -1,8 +1,8 @@
 package io.twinlog.core.link;
 
-import java.util.ArrayList;
-import io.twinlog.core.store.Json;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.core.store.Json;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Says how a link's settings differ, by their names in {@code link describe --json}. */
@@ -19,14 +19,18 @@ public final class SpecChanges {
     public static String summary(LinkSpec before, LinkSpec after, String orderedBy) {
         List<String> changes = between(before, after);
         return orderedBy + " changed "
-                + (changes.isEmpty() ? "where the other cluster reaches the witness" : String.join("; ", changes)) + ".";
+                + (changes.isEmpty() ? "where the other cluster reaches the witness" : String.join("; ", changes))
+                + ".";
     }
 
     private static void compare(String name, JsonNode before, JsonNode after, List<String> changes) {
         if (before.isObject() && after.isObject()) {
             after.fieldNames()
-                    .forEachRemaining(field ->
-                            compare(name.isEmpty() ? field : name + "." + field, before.path(field), after.path(field), changes));
+                    .forEachRemaining(field -> compare(
+                            name.isEmpty() ? field : name + "." + field,
+                            before.path(field),
+                            after.path(field),
+                            changes));
         } else if (!before.equals(after)) {
             changes.add(name + " from " + before + " to " + after);
         }
