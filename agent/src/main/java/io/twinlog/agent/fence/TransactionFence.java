@@ -8,6 +8,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Marking;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +19,6 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.EndTxnResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.network.Request;
@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a link's transactions from beginning or ending on a cluster that does not write it. */
 final class TransactionFence {
+    private static final Set<Errors> SENDING_AWAY =
+            Set.of(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE, Errors.POLICY_VIOLATION);
+
     private final Broker broker;
     private final Fence fence;
     private final Listeners listeners;
@@ -39,7 +42,7 @@ final class TransactionFence {
     void register() {
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
         broker.requests().before(ApiKeys.PRODUCE, this::refuseWrite);
-        broker.requests().after(ApiKeys.END_TXN, this::ended);
+        TransactionRequest.APIS.forEach(api -> broker.requests().after(api, this::answered));
     }
 
     private boolean refuse(Request request) {
@@ -86,9 +89,10 @@ final class TransactionFence {
         return false;
     }
 
-    /** Unlike a write, a commit may be decided after the final point, so a fenced cluster acknowledges none. */
-    private AbstractResponse ended(Request request, AbstractResponse response) {
-        return ((EndTxnResponse) response).error() == Errors.NONE && closedLink(request) != null
+    /** Unlike a write, a coordinator's record may lie beyond the final point, so only the writer's answers count. */
+    private AbstractResponse answered(Request request, AbstractResponse response) {
+        return closedLink(request) != null
+                        && Collections.disjoint(response.errorCounts().keySet(), SENDING_AWAY)
                 ? request.body().getErrorResponse(0, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
                 : response;
     }

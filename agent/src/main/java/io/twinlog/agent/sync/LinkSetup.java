@@ -2,8 +2,10 @@ package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.AgentFeature;
+import io.twinlog.agent.links.LinkGuards;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
@@ -56,6 +58,7 @@ final class LinkSetup {
             writer.topics().forEach(topic -> names.add(topic.name()));
         }
         LinkRules.checkOverlap(spec, seen.view().links(), names);
+        broker.service(LinkGuards.class).checkListenersOfPeer(spec);
         Catalog catalog = metadata.catalog(image, spec::coversTopic);
         LinkRules.checkSupported(catalog);
         Map<String, String> details = new TreeMap<>();
@@ -79,10 +82,8 @@ final class LinkSetup {
         return inspection;
     }
 
-    private static void checkEveryNode(MetadataImage image) {
-        AgentFeature.checkEveryNode(
-                image.cluster().brokers().values(),
-                image.cluster().controllers().values());
+    private void checkEveryNode(MetadataImage image) {
+        AgentFeature.checkEveryNode(image.cluster().brokers().values(), broker.controllers(image));
     }
 
     /** @param altered the link as it is, if this is a change of it: its present topics are not in question */

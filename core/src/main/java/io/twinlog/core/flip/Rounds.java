@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -79,12 +80,21 @@ final class Rounds {
             Site site, Call<Steps.Coordinated> step, Consumer<List<String>> names) {
         Set<Integer> done = new HashSet<>();
         AtomicInteger total = new AtomicInteger();
+        Set<String> obstacles = new TreeSet<>();
         Consumer<Steps.Coordinated> collect = answer -> {
+            Optional.ofNullable(answer.obstacle()).ifPresent(obstacles::add);
             done.addAll(answer.done());
             names.accept(answer.names());
             total.accumulateAndGet(answer.total(), Math::max);
         };
-        return () -> ask(site, step, Site.LONG, collect, () -> done.size() >= total.get());
+        return () -> {
+            obstacles.clear();
+            return ask(site, step, Site.LONG, collect, () -> done.size() >= total.get())
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            obstacles.isEmpty()
+                                    ? failure
+                                    : new NoAnswer(obstacles.iterator().next())));
+        };
     }
 
     static Set<PartitionId> partitions(Site site, Link link) {
