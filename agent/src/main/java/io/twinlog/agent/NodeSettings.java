@@ -48,7 +48,8 @@ public final class NodeSettings {
     private void checkNames() {
         List<String> known = Stream.concat(
                         AdminClientConfig.configNames().stream().map(name -> "peer." + name),
-                        Stream.concat(TlsSettings.NAMES.stream().map(name -> "witness." + name), Stream.of(INTERVAL, KEPT)))
+                        Stream.concat(
+                                TlsSettings.NAMES.stream().map(name -> "witness." + name), Stream.of(INTERVAL, KEPT)))
                 .sorted()
                 .toList();
         if (file != null) {

@@ -32,14 +32,20 @@ final class DeletedTopicCommands {
                     kept,
                     Integer.MAX_VALUE,
                     each -> List.of(
-                            each.topic(), each.id(), time(each.deletedMs()), time(each.expiresMs()), each.offsets(), each.groups()),
+                            each.topic(),
+                            each.id(),
+                            time(each.deletedMs()),
+                            time(each.expiresMs()),
+                            each.offsets(),
+                            each.groups()),
                     "TOPIC",
                     "ID",
                     "DELETED",
                     "KEPT UNTIL",
                     "OFFSETS",
                     "GROUPS");
-            output.result(Map.of("topics", kept), () -> kept.isEmpty() ? "This cluster keeps no deleted topic." : table);
+            output.result(
+                    Map.of("topics", kept), () -> kept.isEmpty() ? "This cluster keeps no deleted topic." : table);
         }
 
         private static Instant time(long ms) {
@@ -69,7 +75,8 @@ final class DeletedTopicCommands {
             Summary restored = cluster.order(new RestoreTopic(topic, id, name));
             output.result(
                     Map.of("restored", name, "from", restored),
-                    () -> "Restored '" + name + "', with the offsets of " + Text.count(restored.groups(), "group") + ".");
+                    () -> "Restored '" + name + "', with the offsets of " + Text.count(restored.groups(), "group")
+                            + ".");
         }
     }
 

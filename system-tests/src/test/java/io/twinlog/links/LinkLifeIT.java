@@ -193,13 +193,15 @@ class LinkLifeIT {
         west.awaitTopic("fresh", again, 1);
         eventually(() -> assertThat(west.end("fresh", 0).offset()).isEqualTo(5));
         eventually(() -> assertThat(sandbox.run("west", "check").exitCode()).isZero());
-        assertThat(sandbox.twinlog("west", "link", "deleted-topics").findValuesAsText("offsets")).containsExactly("3");
+        assertThat(sandbox.twinlog("west", "link", "deleted-topics").findValuesAsText("offsets"))
+                .containsExactly("3");
         assertThatThrownBy(() -> sandbox.twinlog("west", "link", "accept-deletion", "--topic", "orders"))
                 .hasMessageContaining("no copy of a deleted topic");
 
         sandbox.twinlog("west", "link", "accept-deletion", "--topic", "fresh");
 
-        assertThat(sandbox.twinlog("west", "link", "deleted-topics").get("topics")).isEmpty();
+        assertThat(sandbox.twinlog("west", "link", "deleted-topics").get("topics"))
+                .isEmpty();
         assertThat(west.end("fresh", 0).offset()).isEqualTo(5);
     }
 

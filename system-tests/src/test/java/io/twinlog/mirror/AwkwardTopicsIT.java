@@ -11,15 +11,10 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -107,8 +102,10 @@ class AwkwardTopicsIT {
         eventually().until(() -> west.describe(LARGE) != null);
         east.configure(LARGE.topic(), "max.message.bytes", String.valueOf(90 << 20));
 
-        eventually().untilAsserted(() -> assertThat(west.setting(LARGE.topic(), "max.message.bytes").value())
-                .isEqualTo(String.valueOf(90 << 20)));
+        eventually()
+                .untilAsserted(() -> assertThat(
+                                west.setting(LARGE.topic(), "max.message.bytes").value())
+                        .isEqualTo(String.valueOf(90 << 20)));
         assertThatThrownBy(() -> west.create("own", Map.of(), 201)).hasMessageContaining(RefusingPolicy.REASON);
     }
 
@@ -147,9 +144,15 @@ class AwkwardTopicsIT {
         east.create("solo", Map.of(), 101);
         sandbox.twinlog("east", "link", "alter", "--exclude-groups", "solo.*");
         sandbox.createLink("solo", "east", "--topics", "solo", "--groups", "solo.*");
-        eventually().until(() -> west.twinlog("status", "--link", "solo").path("promotable").asBoolean());
+        eventually()
+                .until(() -> west.twinlog("status", "--link", "solo")
+                        .path("promotable")
+                        .asBoolean());
         west.twinlog("switchover", "--link", "solo");
-        eventually().until(() -> east.twinlog("status", "--link", "solo").path("promotable").asBoolean());
+        eventually()
+                .until(() -> east.twinlog("status", "--link", "solo")
+                        .path("promotable")
+                        .asBoolean());
         west.twinlog("link", "delete", "--link", "solo");
 
         east.twinlog("link", "alter", "--topics", "pay.*|none");
@@ -201,7 +204,8 @@ class AwkwardTopicsIT {
         east.twinlog("rejoin");
 
         assertThat(east.quarantined(LARGE)).containsExactly("1-2");
-        String exported = sandbox.run("east", "quarantine", "export", "--topic", LARGE.topic()).stdout();
+        String exported = sandbox.run("east", "quarantine", "export", "--topic", LARGE.topic())
+                .stdout();
         assertThat(exported.contains(Base64.getEncoder().encodeToString(Utils.utf8("y".repeat(70_000_000)))))
                 .isTrue();
     }

@@ -25,7 +25,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -71,13 +70,16 @@ class DeletedTopicsIT {
         east.create("orders", Map.of("max.message.bytes", "5000"), 101, 102, 103);
         east.write(ORDERS, OLD);
         east.deleteBefore(ORDERS, 10);
-        east.admin(admin -> admin.alterConsumerGroupOffsets("billing", Map.of(ORDERS, new OffsetAndMetadata(30, "note")))
+        east.admin(admin -> admin.alterConsumerGroupOffsets(
+                        "billing", Map.of(ORDERS, new OffsetAndMetadata(30, "note")))
                 .all());
         try (var open = east.producer(Map.of("transactional.id", "left-open"))) {
             open.initTransactions();
             open.beginTransaction();
             Site.send(open, ORDERS, "never=committed");
-            eventually().until(() -> west.replicas(ORDERS).stream().allMatch(files -> files.records().size() == 51));
+            eventually()
+                    .until(() -> west.replicas(ORDERS).stream()
+                            .allMatch(files -> files.records().size() == 51));
             eventually().until(() -> west.offset(ORDERS, OffsetSpec.earliest()) == 10);
             Object file = Files.getAttribute(west.replica(ORDERS, 201).firstSegment(), "fileKey");
 
@@ -92,7 +94,8 @@ class DeletedTopicsIT {
         }
         eventually().until(() -> kept(west, "orders").path("groups").asInt() == 1);
         JsonNode kept = kept(west, "orders");
-        assertThat(kept.path("expires_ms").asLong() - kept.path("deleted_ms").asLong()).isEqualTo(7 * 86_400_000L);
+        assertThat(kept.path("expires_ms").asLong() - kept.path("deleted_ms").asLong())
+                .isEqualTo(7 * 86_400_000L);
         assertThat(west.reported("deletion", ORDERS)).containsExactly("10-51");
         eventually().until(() -> sandbox.run("west", "check").exitCode() == 0);
     }
@@ -114,15 +117,18 @@ class DeletedTopicsIT {
         assertThatThrownBy(() -> west.twinlog("link", "restore-topic", "--topic", "lone"))
                 .hasMessageContaining("not its writer");
         west.twinlog("link", "restore-topic", "--topic", "lone", "--as", "own-lone");
-        eventually().untilAsserted(() -> assertThat(west.read(new TopicPartition("own-lone", 0))).isEqualTo(OLD));
+        eventually()
+                .untilAsserted(() ->
+                        assertThat(west.read(new TopicPartition("own-lone", 0))).isEqualTo(OLD));
     }
 
     @Test
     @Order(3)
     void manyDeletionsBlockNoSwitchoverAndNoneComesBack() {
         List<String> names = IntStream.range(0, 100).mapToObj(i -> "brief" + i).toList();
-        east.admin(admin -> admin.createTopics(
-                        names.stream().map(name -> new NewTopic(name, 1, (short) 2)).toList())
+        east.admin(admin -> admin.createTopics(names.stream()
+                        .map(name -> new NewTopic(name, 1, (short) 2))
+                        .toList())
                 .all());
         try (var producer = east.producer(Map.of())) {
             names.subList(0, 20).forEach(name -> producer.send(new ProducerRecord<>(name, "key", "value")));
@@ -157,11 +163,15 @@ class DeletedTopicsIT {
         west.twinlog("link", "restore-topic", "--topic", "orders", "--as", RESTORED.topic());
 
         west.write(RESTORED, List.of("after=1"));
-        List<String> expected = Stream.concat(OLD.stream().skip(10), Stream.of("after=1")).toList();
+        List<String> expected =
+                Stream.concat(OLD.stream().skip(10), Stream.of("after=1")).toList();
         for (Site site : List.of(west, east)) {
             eventually().untilAsserted(() -> assertThat(site.read(RESTORED)).isEqualTo(expected));
-            assertThat(site.setting(RESTORED.topic(), "max.message.bytes").value()).isEqualTo("5000");
-            eventually().untilAsserted(() -> assertThat(site.committed("billing", RESTORED)).isEqualTo(new OffsetAndMetadata(30, "note")));
+            assertThat(site.setting(RESTORED.topic(), "max.message.bytes").value())
+                    .isEqualTo("5000");
+            eventually()
+                    .untilAsserted(() -> assertThat(site.committed("billing", RESTORED))
+                            .isEqualTo(new OffsetAndMetadata(30, "note")));
         }
         assertThat(kept(west, "orders").isMissingNode()).isTrue();
     }
@@ -171,9 +181,13 @@ class DeletedTopicsIT {
     void aKeptCopyEndsWhenItsTimeIsUp() throws IOException {
         for (Node node : sandbox.west().brokers()) {
             Files.writeString(
-                    Path.of(node.dir(), "twinlog.properties"), "\ndeleted.topics.retention.ms=1000\n", StandardOpenOption.APPEND);
+                    Path.of(node.dir(), "twinlog.properties"),
+                    "\ndeleted.topics.retention.ms=1000\n",
+                    StandardOpenOption.APPEND);
         }
-        eventually().until(() -> west.twinlog("link", "deleted-topics").get("topics").isEmpty());
+        eventually()
+                .until(() ->
+                        west.twinlog("link", "deleted-topics").get("topics").isEmpty());
         eventually().until(() -> keptFolders(201).isEmpty());
     }
 

@@ -3,7 +3,6 @@ package io.twinlog.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Node;
@@ -28,6 +27,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
@@ -220,11 +220,14 @@ record Site(Sandbox sandbox, String name) {
 
     ConfigEntry setting(String topic, String name) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        return admin(admin -> admin.describeConfigs(List.of(resource)).all()).get(resource).get(name);
+        return admin(admin -> admin.describeConfigs(List.of(resource)).all())
+                .get(resource)
+                .get(name);
     }
 
     OffsetAndMetadata committed(String group, TopicPartition partition) {
-        return admin(admin -> admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).get(partition);
+        return admin(admin -> admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+                .get(partition);
     }
 
     void deleteBefore(TopicPartition partition, long offset) {

@@ -1,7 +1,5 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.storage.internals.log.LogConfig;
-import org.apache.kafka.common.metadata.ConfigRecord;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -23,11 +21,13 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.apache.kafka.storage.internals.log.LogConfig;
 
 /**
  * Makes and drops the standby's topics, and makes Twinlog's own. Kafka checks each one, and a copy then gets
@@ -137,8 +137,7 @@ final class MirrorTopics {
         return Map.of();
     }
 
-    List<ApiMessageAndVersion> planTopic(
-            String name, int partitions, short replicas, Map<String, String> settings) {
+    List<ApiMessageAndVersion> planTopic(String name, int partitions, short replicas, Map<String, String> settings) {
         CreatableTopic request =
                 new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);
         settings.forEach((key, value) ->

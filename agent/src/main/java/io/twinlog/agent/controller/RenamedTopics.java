@@ -108,7 +108,8 @@ final class RenamedTopics {
     private List<ApiMessageAndVersion> plan(ControllerCalls.Rename rename) {
         Uuid from = LinkView.kafkaId(rename.from());
         Uuid to = LinkView.kafkaId(rename.to());
-        if (!Successors.of(rename.from()).contains(rename.to()) || quorum.topicName(to).isPresent()) {
+        if (!Successors.of(rename.from()).contains(rename.to())
+                || quorum.topicName(to).isPresent()) {
             throw new Refusal("Its next topic ID is in use; try again.");
         }
         List<ApiMessageAndVersion> records = new ArrayList<>();

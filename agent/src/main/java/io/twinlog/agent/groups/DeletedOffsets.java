@@ -1,7 +1,7 @@
 package io.twinlog.agent.groups;
 
-import io.twinlog.agent.call.Access;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
 import io.twinlog.agent.records.Batches;
 import io.twinlog.agent.records.LogTail;
 import io.twinlog.core.Futures;
@@ -98,9 +98,12 @@ public final class DeletedOffsets {
                 last.removed(key.group(), key.partition(), record.timestamp());
                 continue;
             }
-            Commit commit = GroupRecords.commit((OffsetCommitValue) decoded.value().message());
+            Commit commit =
+                    GroupRecords.commit((OffsetCommitValue) decoded.value().message());
             boolean unnamed = commit.topicId().equals(Commit.NO_TOPIC_ID);
-            if (unnamed ? commit.timestampMs() < kept.deletedMs() : commit.topicId().equals(kept.topicId())) {
+            if (unnamed
+                    ? commit.timestampMs() < kept.deletedMs()
+                    : commit.topicId().equals(kept.topicId())) {
                 last.committed(
                         new GroupOffset(key.group(), coordinator, key.partition(), commit.offset(), commit.metadata()),
                         record.offset(),

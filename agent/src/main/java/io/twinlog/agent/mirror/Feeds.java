@@ -95,7 +95,9 @@ final class Feeds {
                 .map(Tap::copy)
                 .collect(Collectors.toSet());
         // A shadow's own lag would not do: on a slow lane it hears of none.
-        boolean busy = width > 1 || !away.isEmpty() || taps.stream().anyMatch(tap -> tap.feed().isCongested());
+        boolean busy = width > 1
+                || !away.isEmpty()
+                || taps.stream().anyMatch(tap -> tap.feed().isCongested());
         boolean settled = true;
         for (Tap tap : taps) {
             Copy copy = tap.copy();

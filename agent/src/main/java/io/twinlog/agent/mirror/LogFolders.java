@@ -42,7 +42,8 @@ final class LogFolders {
                     if (!PASSING.matcher(name).matches()) {
                         Files.copy(file, to.resolve(name));
                     }
-                } else if (Long.parseLong(segment.group(1)) >= log.activeSegment().baseOffset()) {
+                } else if (Long.parseLong(segment.group(1))
+                        >= log.activeSegment().baseOffset()) {
                     Files.createFile(to.resolve(name));
                 } else {
                     link(file, to.resolve(name));

@@ -91,7 +91,8 @@ public final class Renames implements Component {
             String name = new TopicPartition(topic.name(), index).toString();
             boolean taken = disks().stream()
                     .map(disk -> disk.resolve(name))
-                    .anyMatch(other -> !other.equals(folder) && LogFolders.topicId(other).isPresent());
+                    .anyMatch(other ->
+                            !other.equals(folder) && LogFolders.topicId(other).isPresent());
             if (!taken) {
                 LogFolders.move(folder, folder.resolveSibling(name), topic.id());
                 LOG.info("Renamed {} to {}", folder, name);
@@ -134,13 +135,15 @@ public final class Renames implements Component {
         TopicPartition to = new TopicPartition(successor.name(), index);
         String disk = log.get().parentDir();
         try {
-            handed.add(new Handed(log.get(), to, LogFolders.share(log.get(), Path.of(disk, to.toString()), successor.id())));
+            handed.add(new Handed(
+                    log.get(), to, LogFolders.share(log.get(), Path.of(disk, to.toString()), successor.id())));
         } catch (IOException | KafkaException e) {
             // Kafka must go on with its metadata. It finds a failing disk by itself, and another replica then leads.
             LOG.error("Could not hand {} to {}", log.get().topicPartition(), to, e);
         }
         // Kafka 4.3 has this class in another package.
-        Object logs = Private.run(() -> broker.server().getClass().getMethod("logManager").invoke(broker.server()));
+        Object logs = Private.run(
+                () -> broker.server().getClass().getMethod("logManager").invoke(broker.server()));
         Private.run(() -> logs.getClass()
                 .getMethod("maybeUpdatePreferredLogDir", TopicPartition.class, String.class)
                 .invoke(logs, to, disk));
@@ -189,10 +192,11 @@ public final class Renames implements Component {
     private Steps.Reconciled endTransactions(EndTransactions call) {
         Set<PartitionId> done = new HashSet<>();
         List<Suffix> ranges = new ArrayList<>();
-        for (Leader leader : Leader.of(broker, view -> Stream.ofNullable(
-                        view.image().topics().getTopic(LinkView.kafkaId(call.topicId())))
-                .filter(topic -> topic.name().startsWith(DeletedTopics.PREFIX))
-                .toList())) {
+        for (Leader leader : Leader.of(
+                broker,
+                view -> Stream.ofNullable(view.image().topics().getTopic(LinkView.kafkaId(call.topicId())))
+                        .filter(topic -> topic.name().startsWith(DeletedTopics.PREFIX))
+                        .toList())) {
             leader.exclusive(() -> true, () -> leader.abortBelow(Long.MAX_VALUE));
             long end = leader.log().logEndOffset();
             if (leader.leads() && leader.followersReach(end)) {

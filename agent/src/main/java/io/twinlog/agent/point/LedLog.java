@@ -45,7 +45,8 @@ record LedLog(Partition partition, UnifiedLog log) {
         if (offset == 0) {
             return Mark.START;
         }
-        // Retention may have removed the last record; the epoch that comes next is then as good. Formats 0 and 1 have none.
+        // Retention may have removed the last record; the epoch that comes next is then as good. Formats 0 and 1 have
+        // none.
         long start = log.logStartOffset();
         int epoch = log.leaderEpochCache()
                 .epochForOffset(Math.max(offset - 1, start))

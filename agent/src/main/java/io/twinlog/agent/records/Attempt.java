@@ -1,6 +1,5 @@
 package io.twinlog.agent.records;
 
-import org.apache.kafka.common.record.internal.FileRecords;
 import io.twinlog.core.call.Quarantined.Piece;
 import io.twinlog.core.store.Packet;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
@@ -53,7 +53,8 @@ final class Attempt {
         for (long from; (from = Math.max(next, log.logStartOffset())) < end; ) {
             if (stored > 0 && from > next) {
                 // Retention has taken a batch of which the start is stored.
-                offsets.subList(offsets.size() - stored / PIECE_BYTES, offsets.size()).clear();
+                offsets.subList(offsets.size() - stored / PIECE_BYTES, offsets.size())
+                        .clear();
                 stored = 0;
             }
             next = from;

@@ -1,11 +1,11 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Internal;
 import java.util.HashMap;
 import java.util.List;

@@ -104,9 +104,11 @@ final class DeletedCopies {
 
     private void record(Link link, List<Kept> kept, long nowMs) {
         String id = "deletion/" + Digest.of(kept.stream().map(Kept::id).toList().toString());
-        String summary = "The writer deleted " + Names.some(kept.stream().map(Kept::topic).toList())
+        String summary = "The writer deleted "
+                + Names.some(kept.stream().map(Kept::topic).toList())
                 + "; this cluster has set its copy aside, and 'twinlog link deleted-topics' says until when.";
-        List<Suffix> ranges = kept.stream().flatMap(each -> each.ranges().stream()).toList();
+        List<Suffix> ranges =
+                kept.stream().flatMap(each -> each.ranges().stream()).toList();
         Futures.await(broker.service(History.class)
                 .record(new Event(id, nowMs, link.name(), link.generation(), "deletion", summary, ranges, null)));
     }

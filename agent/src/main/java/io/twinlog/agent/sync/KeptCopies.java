@@ -101,7 +101,8 @@ final class KeptCopies {
         long now = System.currentTimeMillis();
         Duration retention = Agent.settings().deletedTopicsRetention();
         notes.remove(notes.all().stream()
-                .filter(kept -> now - kept.deletedMs() > UNCLAIMED_MS && metadata.topic(kept.id()).isEmpty())
+                .filter(kept -> now - kept.deletedMs() > UNCLAIMED_MS
+                        && metadata.topic(kept.id()).isEmpty())
                 .toList());
         drop(present().stream().filter(kept -> now > expiresMs(kept, retention)).toList(), "their time was up");
         present().stream()
@@ -112,7 +113,8 @@ final class KeptCopies {
 
     /** Returns whether any copy had that name. */
     synchronized boolean dropNamed(String topic, Caller caller) {
-        List<Kept> named = present().stream().filter(kept -> kept.topic().equals(topic)).toList();
+        List<Kept> named =
+                present().stream().filter(kept -> kept.topic().equals(topic)).toList();
         drop(named, caller.principal() + " accepted the deletion");
         return !named.isEmpty();
     }
@@ -121,12 +123,18 @@ final class KeptCopies {
         if (doomed.isEmpty()) {
             return;
         }
-        doomed.stream().collect(Collectors.groupingBy(Kept::link)).forEach((link, kept) -> record(
-                kept.get(0),
-                "deletion",
-                "Dropped the kept copies of " + Names.some(kept.stream().map(Kept::topic).toList()) + ", since " + reason + "."));
-        metadata.change(new ControllerCalls.DropKept(doomed.stream().map(Kept::id).toList()));
-        notes.remove(doomed.stream().filter(kept -> metadata.topic(kept.id()).isEmpty()).toList());
+        doomed.stream()
+                .collect(Collectors.groupingBy(Kept::link))
+                .forEach((link, kept) -> record(
+                        kept.get(0),
+                        "deletion",
+                        "Dropped the kept copies of "
+                                + Names.some(kept.stream().map(Kept::topic).toList()) + ", since " + reason + "."));
+        metadata.change(
+                new ControllerCalls.DropKept(doomed.stream().map(Kept::id).toList()));
+        notes.remove(doomed.stream()
+                .filter(kept -> metadata.topic(kept.id()).isEmpty())
+                .toList());
     }
 
     private void record(Kept kept, String kind, String summary) {
@@ -183,7 +191,10 @@ final class KeptCopies {
                 : collectOffsets(chosen.link(), List.of(chosen)).get(0);
         restoreOffsets(rename, Objects.requireNonNull(kept.offsets()), endTransactions(kept));
         metadata.change(new ControllerCalls.RestoreKept(rename, false));
-        record(kept, "restore", caller.principal() + " restored the deleted " + kept.topic() + " as " + call.name() + ".");
+        record(
+                kept,
+                "restore",
+                caller.principal() + " restored the deleted " + kept.topic() + " as " + call.name() + ".");
         notes.remove(List.of(kept));
         return summary(kept);
     }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;

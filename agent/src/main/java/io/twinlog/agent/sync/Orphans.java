@@ -63,8 +63,8 @@ final class Orphans {
      * other partitions must first have given their suffixes to quarantine.
      */
     List<Suffix> remove(Link link, List<TopicSpec> neverGot, TopicPlan plan, boolean dryRun) {
-        List<TopicSpec> dropped = Stream.concat(neverGot.stream(), plan.oversized().stream())
-                .toList();
+        List<TopicSpec> dropped =
+                Stream.concat(neverGot.stream(), plan.oversized().stream()).toList();
         if (dropped.isEmpty()) {
             return List.of();
         }

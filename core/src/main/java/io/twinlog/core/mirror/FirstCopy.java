@@ -50,7 +50,15 @@ public final class FirstCopy {
         long rate = Math.round((last.fetched() - first.fetched()) * 1000 / ms);
         long gained = first.left() - last.left();
         return gained > 0
-                ? Map.of(COPIED, last.copied(), LEFT, last.left(), RATE, rate, TIME_LEFT, Math.round(ms * last.left() / gained))
+                ? Map.of(
+                        COPIED,
+                        last.copied(),
+                        LEFT,
+                        last.left(),
+                        RATE,
+                        rate,
+                        TIME_LEFT,
+                        Math.round(ms * last.left() / gained))
                 : Map.of(COPIED, last.copied(), LEFT, last.left(), RATE, rate, LOSING, 1L);
     }
 
@@ -69,10 +77,11 @@ public final class FirstCopy {
                 figures.getOrDefault(LEFT, 0L) / 1e6,
                 figures.getOrDefault(RATE, 0L) / 1e6,
                 end);
-        return Optional.of(new Problem(
-                PROBLEM,
-                true,
-                text,
-                "Wait, or raise 'twinlog link alter --throttle'; to switch the rest over now, take its topics out with --exclude-topics."));
+        return Optional.of(
+                new Problem(
+                        PROBLEM,
+                        true,
+                        text,
+                        "Wait, or raise 'twinlog link alter --throttle'; to switch the rest over now, take its topics out with --exclude-topics."));
     }
 }

@@ -1,10 +1,10 @@
 package io.twinlog.core.status;
 
-import io.twinlog.core.mirror.FirstCopy;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.mirror.FirstCopy;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;

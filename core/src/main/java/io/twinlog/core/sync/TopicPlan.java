@@ -96,7 +96,8 @@ public record TopicPlan(
     private Map<String, String> settings(TopicSpec source, Catalog standby, Set<String> known) {
         Map<String, String> settings = new TreeMap<>(inheritance.defaults());
         TopicSettings.shared(source.settings()).forEach((key, value) -> {
-            if (source.inherited().contains(key) && value.equals(standby.defaults().get(key))) {
+            if (source.inherited().contains(key)
+                    && value.equals(standby.defaults().get(key))) {
                 settings.remove(key);
             } else if (known.contains(key)) {
                 settings.put(key, value);
@@ -150,13 +151,12 @@ public record TopicPlan(
                     HELD_REMEDY));
         }
         if (!recreated.isEmpty()) {
-            problems.add(
-                    new Problem(
-                            "topic-recreated",
-                            true,
-                            "The writer has another " + Names.some(recreated)
-                                    + "; the standby cannot set its old copy aside yet, and does not mirror the new topic.",
-                            HELD_REMEDY));
+            problems.add(new Problem(
+                    "topic-recreated",
+                    true,
+                    "The writer has another " + Names.some(recreated)
+                            + "; the standby cannot set its old copy aside yet, and does not mirror the new topic.",
+                    HELD_REMEDY));
         }
         if (!weaker.isEmpty()) {
             problems.add(

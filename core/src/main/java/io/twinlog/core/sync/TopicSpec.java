@@ -1,12 +1,12 @@
 package io.twinlog.core.sync;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**
@@ -32,7 +32,12 @@ public record TopicSpec(
     }
 
     public TopicSpec(
-            String name, UUID id, int partitions, int replicationFactor, Map<String, String> settings, List<Integer> leaders) {
+            String name,
+            UUID id,
+            int partitions,
+            int replicationFactor,
+            Map<String, String> settings,
+            List<Integer> leaders) {
         this(name, id, partitions, replicationFactor, settings, leaders, Set.of());
     }
 

@@ -71,7 +71,8 @@ class TopicPlanTest {
             Catalog west = new Catalog(there.changes(), List.of(), day, 3);
 
             assertThat(west.topics().get(0).settings()).isEqualTo(week);
-            assertThat(plan(there.inheritance().mark(west, id -> true), east).changes()).isEmpty();
+            assertThat(plan(there.inheritance().mark(west, id -> true), east).changes())
+                    .isEmpty();
         }
     }
 
