@@ -2,6 +2,7 @@ package io.twinlog.core.sync;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,7 +45,7 @@ public record Inheritance(Map<String, String> defaults, Map<String, Set<UUID>> c
 
     private Set<String> keysOf(TopicSpec topic) {
         return defaults.keySet().stream()
-                .filter(key -> defaults.get(key).equals(topic.settings().get(key)))
+                .filter(key -> Objects.equals(defaults.get(key), topic.settings().get(key)))
                 .filter(key -> !chosen.getOrDefault(key, Set.of()).contains(topic.id()))
                 .collect(Collectors.toSet());
     }
