@@ -9,12 +9,12 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 
 /**
- * An offset commit, plain or transactional, whose offsets can be changed before Kafka stores them.
+ * An offset commit, plain or transactional, whose offsets can be lowered before Kafka stores them.
  *
  * @param memberEpoch the member's epoch or generation; negative if the committer is no member
  */
 record CommitRequest(String group, int memberEpoch, boolean transactional, List<Entry> entries) {
-    record Entry(Slot slot, Position position, Consumer<Position> replace) {}
+    record Entry(Slot slot, Position position, Consumer<Position> lower) {}
 
     static CommitRequest of(OffsetCommitRequestData request) {
         List<Entry> entries = new ArrayList<>();
@@ -24,7 +24,7 @@ record CommitRequest(String group, int memberEpoch, boolean transactional, List<
                                 new Slot(topic.name(), each.partitionIndex()),
                                 new Position(each.committedOffset(), each.committedLeaderEpoch()),
                                 to -> each.setCommittedOffset(to.offset())
-                                        .setCommittedLeaderEpoch(to.leaderEpoch())))));
+                                        .setCommittedLeaderEpoch(to.leaderEpoch()).setCommittedMetadata("")))));
         return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), false, entries);
     }
 
@@ -36,7 +36,7 @@ record CommitRequest(String group, int memberEpoch, boolean transactional, List<
                                 new Slot(topic.name(), each.partitionIndex()),
                                 new Position(each.committedOffset(), each.committedLeaderEpoch()),
                                 to -> each.setCommittedOffset(to.offset())
-                                        .setCommittedLeaderEpoch(to.leaderEpoch())))));
+                                        .setCommittedLeaderEpoch(to.leaderEpoch()).setCommittedMetadata("")))));
         return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), true, entries);
     }
 

@@ -49,19 +49,24 @@ final class Coordinator {
         return now != null && now.spec().id().equals(link.id()) ? now : null;
     }
 
-    /** Waits for an operation. Its records may be split over batches, but stay in order. */
-    <T> T run(Operation<T> operation) {
-        return Futures.await(submit(false, operation));
+    /** All of this cluster's links, since a group's offsets cross on the topics of any. */
+    List<LinkSpec> links() {
+        return broker.links().stream().map(Link::spec).toList();
     }
 
-    <T> CompletableFuture<T> submit(boolean atomic, Operation<T> operation) {
+    /** Waits for an operation. Its records may be split over batches, but stay in order. */
+    <T> T run(Operation<T> operation) {
+        return Futures.await(submit(operation));
+    }
+
+    <T> CompletableFuture<T> submit(Operation<T> operation) {
         return CoordinatorInternals.runtime(broker)
-                .scheduleWriteOperation("twinlog", partition, loaded -> apply(loaded, atomic, operation));
+                .scheduleWriteOperation("twinlog", partition, loaded -> apply(loaded, operation));
     }
 
     <T> CompletableFuture<T> submitInTransaction(long producerId, short producerEpoch, Operation<T> operation) {
         return CoordinatorInternals.writeInTransaction(
-                broker, log(), producerId, producerEpoch, loaded -> apply(loaded, true, operation));
+                broker, log(), producerId, producerEpoch, loaded -> apply(loaded, operation));
     }
 
     /** Writes an abort marker under the epochs that the log already has for the producer. */
@@ -82,7 +87,7 @@ final class Coordinator {
     }
 
     private <T> CoordinatorResult<T, CoordinatorRecord> apply(
-            GroupCoordinatorShard loaded, boolean atomic, Operation<T> operation) {
+            GroupCoordinatorShard loaded, Operation<T> operation) {
         LinkView view = broker.view();
         Link now = link(view);
         if (now == null) {
@@ -98,6 +103,6 @@ final class Coordinator {
         }
         CompletableFuture<Void> replicated = new CompletableFuture<>();
         replicated.thenRun(() -> proven = loaded);
-        return new CoordinatorResult<>(records, result, replicated, true, atomic);
+        return new CoordinatorResult<>(records, result, replicated, true, false);
     }
 }

@@ -40,7 +40,6 @@ final class CoordinatorInternals {
     private static final Field TIMER = field(GroupCoordinatorShard.class, "timer");
     private static final Method OFFSET = bySlot("offset");
     private static final Method IN_TRANSACTION = bySlot("hasPendingTransactionalOffsets");
-    private static final Method CANCEL = method(GroupMetadataManager.class, "cancelTimers", String.class, String.class);
     private static final Field PENDING = field(OffsetMetadataManager.class, "pendingTransactionalOffsets");
     private static final Field BY_GROUP =
             field(field(OffsetMetadataManager.class, "offsets").getType(), "offsetsByGroup");
@@ -77,8 +76,9 @@ final class CoordinatorInternals {
         return (OffsetMetadataManager) run(() -> OFFSETS.get(shard));
     }
 
-    static CoordinatorTimer<?> timer(GroupCoordinatorShard shard) {
-        return (CoordinatorTimer<?>) run(() -> TIMER.get(shard));
+    @SuppressWarnings("unchecked")
+    static CoordinatorTimer<CoordinatorRecord> timer(GroupCoordinatorShard shard) {
+        return (CoordinatorTimer<CoordinatorRecord>) run(() -> TIMER.get(shard));
     }
 
     static @Nullable OffsetAndMetadata offset(OffsetMetadataManager offsets, String group, Slot slot) {
@@ -129,11 +129,6 @@ final class CoordinatorInternals {
             ENQUEUE.invoke(runtime, write);
             return WRITTEN.get(write);
         });
-    }
-
-    /** For a member of any group but a classic one. */
-    static void cancelTimers(GroupMetadataManager groups, String group, String member) {
-        run(() -> CANCEL.invoke(groups, group, member));
     }
 
     private static Method bySlot(String name) {

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 
-/** Makes a coordinator's offsets equal to the writer's. Only offsets on the link's topics are ever touched. */
+/** Makes a coordinator's offsets equal to the writer's. Only offsets on linked topics are ever touched. */
 final class Copies {
     private static final WriterGroup<CoordinatorRecord> ABSENT = new WriterGroup<>(Map.of(), false, List.of());
 
@@ -57,9 +58,9 @@ final class Copies {
         });
     }
 
-    /** Sends away the members that an old writer still holds. They have moved, and are not live on the standby. */
-    static void dismissMembers(Shard shard, List<CoordinatorRecord> records) {
-        for (String name : shard.names()) {
+    /** Sends away the members of the chosen groups, and keeps their offsets. */
+    static void dismissMembers(Shard shard, Predicate<String> chosen, List<CoordinatorRecord> records) {
+        for (String name : shard.names().stream().filter(chosen).toList()) {
             Group group = Objects.requireNonNull(shard.group(name));
             boolean plain = group instanceof ClassicGroup classic && classic.isSimpleGroup();
             if (!plain && group.type() != Group.GroupType.SHARE) {
@@ -77,13 +78,15 @@ final class Copies {
         Set<Slot> deleted = new HashSet<>();
         for (Slot slot : present) {
             // A tombstone also voids what an old transaction left open, which could otherwise surface later.
-            if (shard.covers(slot) && (!group.offsets().containsKey(slot) || shard.inTransaction(name, slot))) {
+            // A group that the writer lacks may read another link's topics here on its own account.
+            boolean writers = shard.covers(slot) || (group.exists() && shard.carries(slot));
+            if (writers && (!group.offsets().containsKey(slot) || shard.inTransaction(name, slot))) {
                 records.add(GroupRecords.deletion(name, slot));
                 deleted.add(slot);
             }
         }
         group.offsets().forEach((slot, commit) -> {
-            if (shard.covers(slot) && (deleted.contains(slot) || !commit.equals(shard.offset(name, slot)))) {
+            if (shard.carries(slot) && (deleted.contains(slot) || !commit.equals(shard.offset(name, slot)))) {
                 records.add(GroupRecords.offset(name, slot, commit));
             }
         });

@@ -39,7 +39,7 @@ final class Following {
     private volatile Set<Long> openProducers = Set.of();
 
     /** When any part changes, changes alone no longer say how the local groups differ from the writer's. */
-    private record Basis(GroupLedger<CoordinatorRecord> ledger, LinkSpec spec, boolean whole) {}
+    private record Basis(GroupLedger<CoordinatorRecord> ledger, List<LinkSpec> links, boolean whole) {}
 
     /** @param skipped the groups that are live or were written here, and so must be looked at again */
     private record Outcome(Set<String> skipped, Set<String> live) {}
@@ -106,7 +106,8 @@ final class Following {
     private boolean dismiss(Shard shard, List<CoordinatorRecord> records) {
         checkStillFollows(shard);
         if (shard.access() == GroupAccess.CLOSED) {
-            Copies.dismissMembers(shard, records);
+            // They have moved, and are not live on the standby.
+            Copies.dismissMembers(shard, name -> true, records);
         }
         return true;
     }
@@ -114,7 +115,7 @@ final class Following {
     private void copy(Link link) {
         GroupLedger<CoordinatorRecord> ledger = reader.ledger();
         // A cluster that rejoins has no earlier copy, only offsets of its own.
-        Basis basis = new Basis(ledger, link.spec(), reader.isWhole() || link.phase() == Phase.REJOINING);
+        Basis basis = new Basis(ledger, coordinator.links(), reader.isWhole() || link.phase() == Phase.REJOINING);
         boolean startOver = !basis.equals(replacedOn);
         Set<String> names = ledger.takeChanged();
         if (!startOver && names.isEmpty() && System.nanoTime() - wroteNanos < REVIEW_NANOS) {

@@ -11,6 +11,7 @@ import io.twinlog.core.link.Phase;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.requests.SyncGroupResponse;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -71,6 +73,14 @@ final class GroupGate {
         }
     }
 
+    void join(GroupCoordinatorShard coordinator, String name) {
+        member(coordinator, name, null);
+        Shard shard = shard(coordinator, name);
+        if (shard != null) {
+            Regrouping.joining(shard, name);
+        }
+    }
+
     void beforeFetch(GroupCoordinatorShard coordinator, String group) {
         served(coordinator, group);
     }
@@ -95,17 +105,19 @@ final class GroupGate {
         if (request.byMember() && shard.group(request.group()) == null) {
             throw notCarriedOver();
         }
-        if (request.entries().stream().noneMatch(entry -> shard.covers(entry.slot()))) {
+        if (!shard.link().phase().writerSide()) {
+            if (request.entries().stream().anyMatch(entry -> shard.covers(entry.slot()))) {
+                commitOnStandby(shard, request, admission);
+            }
             return;
         }
-        if (!shard.link().phase().writerSide()) {
-            commitOnStandby(shard, request, admission);
+        if (request.entries().stream().noneMatch(entry -> shard.carries(entry.slot()))) {
             return;
         }
         requireWriter(shard, admission);
         Cuts cuts = shard.cuts();
         if (cuts != null) {
-            staleCommits.clamp(shard, cuts, client, request);
+            staleCommits.judge(shard, cuts, ((RequestContext) client).connectionId, request);
         }
     }
 

@@ -29,17 +29,25 @@ public final class GroupHooks {
 
     public static void member(GroupCoordinatorShard shard, Object request) {
         if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
-            gate().member(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0 ? null : Group.GroupType.CONSUMER);
+            heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.CONSUMER);
         } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
-            gate().member(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0 ? null : Group.GroupType.STREAMS);
+            heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.STREAMS);
         } else if (request instanceof HeartbeatRequestData heartbeat) {
             gate().member(shard, heartbeat.groupId(), null);
         } else if (request instanceof JoinGroupRequestData join) {
-            gate().member(shard, join.groupId(), null);
+            gate().join(shard, join.groupId());
         } else if (request instanceof SyncGroupRequestData sync) {
             gate().member(shard, sync.groupId(), null);
         } else {
             gate().member(shard, ((LeaveGroupRequestData) request).groupId(), null);
+        }
+    }
+
+    private static void heartbeat(GroupCoordinatorShard shard, String group, int memberEpoch, Group.GroupType type) {
+        if (memberEpoch == 0) {
+            gate().join(shard, group);
+        } else {
+            gate().member(shard, group, type);
         }
     }
 

@@ -46,6 +46,7 @@ public final class Groups implements Component {
     public Groups(Broker broker) {
         this.broker = broker;
         Objects.requireNonNull(CoordinatorInternals.runtime(broker));
+        Sessions.check();
         gate = new GroupGate(broker);
         LostReads.serve(broker);
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));

@@ -45,11 +45,14 @@ final class Settlement {
     Set<String> run(Link link) {
         readToEnd(link);
         Set<String> rewound = new TreeSet<>();
-        if (reader.describes(cuts.generation() - 1)) {
+        boolean described = reader.describes(cuts.generation() - 1);
+        if (described || !cuts.keepsTransactions()) {
+            clear(reader.ledger().names());
+        }
+        if (described) {
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
             boolean whole = reader.isWhole();
-            OpenOffsets.abortAll(coordinator, unlessOpen(Set.of(), (shard, records) -> shard.openProducers()));
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
                     (shard, records) ->
@@ -72,10 +75,18 @@ final class Settlement {
             StoredOffsets.clampAll(shard, cuts, true, records);
             shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
             records.add(shard.marking(mark));
-            shard.startSessions();
+            shard.sessions().start();
             return Done.DONE;
         }));
         return rewound;
+    }
+
+    /** Ends what was going on here in the writer's groups: a stray consumer, or an earlier try at this. */
+    private void clear(Set<String> writers) {
+        OpenOffsets.abortAll(coordinator, unlessOpen(Set.of(), (shard, records) -> {
+            Copies.dismissMembers(shard, name -> writers.contains(name) || shard.isCopy(name), records);
+            return shard.openProducers();
+        }));
     }
 
     private void readToEnd(Link link) {
@@ -92,7 +103,7 @@ final class Settlement {
         Map<String, WriterGroup<CoordinatorRecord>> clamped = new HashMap<>();
         groups.forEach((name, group) -> {
             if (shard.covers(name)) {
-                WriterGroup.Cut<CoordinatorRecord> cut = group.cut(cuts, shard::covers, shard::partition);
+                WriterGroup.Cut<CoordinatorRecord> cut = group.cut(cuts, shard::covers, shard::partition, shard.members(group));
                 clamped.put(name, cut.kept());
                 all.put(name, cut);
             }
@@ -111,7 +122,7 @@ final class Settlement {
         }
     }
 
-    /** Each group is one atomic write, so that none is ever left with half of its members. */
+    /** A group may be too large for one batch. Half of one is never served, since the mark comes later. */
     private void installMembers(Map<String, WriterGroup.Cut<CoordinatorRecord>> groups) {
         Map<String, CompletableFuture<Done>> writes = new HashMap<>();
         groups.forEach((name, group) -> {
@@ -128,13 +139,17 @@ final class Settlement {
                 }
             } catch (IllegalStateException | org.apache.kafka.common.errors.RecordTooLargeException e) {
                 LOG.warn("The members of group {} could not be carried over, and will rejoin", name, e);
+                coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
+                    Copies.dismissMembers(shard, name::equals, records);
+                    return Done.DONE;
+                }));
             }
         });
     }
 
     private CompletableFuture<Done> install(String name, WriterGroup<CoordinatorRecord> group) {
-        return coordinator.submit(true, unlessOpen(Done.DONE, (shard, records) -> {
-            if (shard.covers(name) && !shard.isLive(name)) {
+        return coordinator.submit(unlessOpen(Done.DONE, (shard, records) -> {
+            if (shard.covers(name) && !shard.isShareGroup(name)) {
                 shard.remove(name, records);
                 records.addAll(group.membership());
             }

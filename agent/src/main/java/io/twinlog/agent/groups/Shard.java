@@ -5,6 +5,7 @@ import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -13,18 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import org.apache.kafka.common.message.SyncGroupResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import org.apache.kafka.coordinator.group.OffsetMetadataManager;
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
-import org.apache.kafka.coordinator.group.streams.StreamsGroup;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +88,19 @@ final class Shard {
         return link.spec().coversTopic(slot.topic());
     }
 
+    /** Whether an offset there means the same on both clusters: its topic is in this link, or in another of the pair. */
+    boolean carries(Slot slot) {
+        Link its = covers(slot) ? link : view.linkOfTopic(slot.topic());
+        return its != null && its.spec().peerClusterId().equals(link.spec().peerClusterId());
+    }
+
+    /** The cuts of the link that has the partition's topic, if this cluster was promoted to write it. */
+    @Nullable
+    Cuts cutsOf(Slot slot) {
+        Link its = view.linkOfTopic(slot.topic());
+        return its == null ? null : cuts(view, its);
+    }
+
     List<String> names() {
         return groups.groupIds().stream().filter(this::covers).toList();
     }
@@ -104,7 +113,12 @@ final class Shard {
     /** The standby holds no mirrored members, so any that it has have joined here. A share group is never touched. */
     boolean isLive(String name) {
         Group group = group(name);
-        return group != null && (!group.isEmpty() || group.type() == Group.GroupType.SHARE);
+        return group != null && (!group.isEmpty() || isShareGroup(name));
+    }
+
+    boolean isShareGroup(String name) {
+        Group group = group(name);
+        return group != null && group.type() == Group.GroupType.SHARE;
     }
 
     /** Whether the group's offsets were committed on the standby rather than copied. */
@@ -182,30 +196,20 @@ final class Shard {
         return topicId.equals(Commit.NO_TOPIC_ID) || topicId.equals(id) ? new PartitionId(id, slot.partition()) : null;
     }
 
-    /** Removes a group and its members, but not its offsets. Kafka would leave their timers to fire on their return. */
+    /** Removes a group and its members, but not its offsets. */
     void remove(String name, List<CoordinatorRecord> records) {
         Group group = group(name);
-        if (group instanceof ClassicGroup classic) {
-            // A request that waits for a rebalance would hold its connection until it timed out.
-            classic.completeAllJoinFutures(Errors.NOT_COORDINATOR);
-            var moved = new SyncGroupResponseData().setErrorCode(Errors.NOT_COORDINATOR.code());
-            classic.allMembers().forEach(member -> classic.completeSyncFuture(member, moved));
-            CoordinatorInternals.timer(shard).cancel("join-" + name);
-            CoordinatorInternals.timer(shard).cancel("sync-" + name);
-            classic.allMemberIds()
-                    .forEach(id -> CoordinatorInternals.timer(shard).cancel("heartbeat-" + name + "-" + id));
-        } else if (group instanceof ConsumerGroup consumers) {
-            consumers.members().keySet().forEach(id -> CoordinatorInternals.cancelTimers(groups, name, id));
-        } else if (group instanceof StreamsGroup streams) {
-            streams.members().keySet().forEach(id -> CoordinatorInternals.cancelTimers(groups, name, id));
-        }
         if (group != null) {
+            sessions().end(group);
             groups.createGroupTombstoneRecordsAndCancelTimers(group, records);
         }
     }
 
-    /** Gives each member a whole session from now, as Kafka does when a coordinator has loaded. */
-    void startSessions() {
-        groups.onLoaded();
+    Sessions sessions() {
+        return new Sessions(shard);
+    }
+
+    WriterGroup.Members members(WriterGroup<CoordinatorRecord> group) {
+        return Memberships.read(group.membership(), view.image().topics());
     }
 }

@@ -30,7 +30,7 @@ final class StoredOffsets {
                 if (commit != null
                         && limit(shard, cuts, allAreOld, group, slot) instanceof CommitLimit.At at
                         && commit.offset() > at.end().offset()) {
-                    records.add(GroupRecords.offset(group, slot, commit.at(at.end())));
+                    records.add(GroupRecords.offset(group, slot, commit.loweredTo(at.end())));
                     rewound.add(group);
                 }
             }
@@ -53,7 +53,7 @@ final class StoredOffsets {
                         && partition.committedOffset() > at.end().offset()) {
                     partition
                             .setCommittedOffset(at.end().offset())
-                            .setCommittedLeaderEpoch(at.end().leaderEpoch());
+                            .setCommittedLeaderEpoch(at.end().leaderEpoch()).setMetadata("");
                 }
             }
         }
@@ -62,13 +62,18 @@ final class StoredOffsets {
     private static CommitLimit limit(Shard shard, Cuts cuts, boolean old, String group, Slot slot) {
         Commit commit = shard.offset(group, slot);
         PartitionId partition = commit == null ? null : shard.partition(slot, commit.topicId());
-        if (commit == null || partition == null) {
+        if (commit == null || partition == null || !cuts.lossy() || !(old || shard.precedesMark(group, slot))) {
             return new CommitLimit.None();
         }
-        boolean readEarlier = old
-                || (commit.hasEpoch()
-                        ? EpochBands.bandOf(commit.position().leaderEpoch()) < cuts.generation()
-                        : shard.precedesMark(group, slot));
-        return readEarlier ? CommitLimit.of(cuts, partition, cuts.generation() - 1) : new CommitLimit.None();
+        if (shard.covers(slot)) {
+            return CommitLimit.of(cuts, partition, cuts.generation() - 1);
+        }
+        // Another link's topic, which the same disaster may have cut too.
+        Cuts theirs = shard.cutsOf(slot);
+        return theirs == null
+                        || !theirs.lossy()
+                        || EpochBands.bandOf(Math.max(0, commit.position().leaderEpoch())) >= theirs.generation()
+                ? new CommitLimit.None()
+                : CommitLimit.of(theirs, partition, theirs.generation() - 1);
     }
 }

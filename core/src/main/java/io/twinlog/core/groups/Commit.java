@@ -21,7 +21,8 @@ public record Commit(Position position, String metadata, long timestampMs, long 
         return position.leaderEpoch() >= 0;
     }
 
-    public Commit at(Position other) {
-        return new Commit(other, metadata, timestampMs, expiresMs, topicId);
+    /** The metadata goes, since it may say which of the records after the old offset are done. */
+    public Commit loweredTo(Position end) {
+        return new Commit(end, "", timestampMs, expiresMs, topicId);
     }
 }

@@ -30,8 +30,4 @@ public sealed interface CommitLimit {
                 ? new At(cut)
                 : new EndOfBand(partition, band);
     }
-
-    static Position clamp(Position committed, Position end) {
-        return committed.offset() > end.offset() ? end : committed;
-    }
 }

@@ -6,6 +6,7 @@ import io.twinlog.core.link.Position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,14 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
      */
     public record Cut<R>(WriterGroup<R> kept, boolean readLostRecords, boolean keepsMembers) {}
 
+    /**
+     * What the membership records say.
+     *
+     * @param assigned the partitions that the members hold
+     * @param anyStatic whether one has a {@code group.instance.id}
+     */
+    public record Members(Set<Slot> assigned, boolean anyStatic) {}
+
     /** Finds the local partition that an offset was committed for. */
     public interface Partitions {
         @Nullable
@@ -31,32 +40,43 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
     }
 
     /**
-     * Clamps the offsets on the link's topics. One on a partition that never arrived is dropped, or it would skip
+     * Clamps the offsets on the link's own topics. One on a partition that never arrived is dropped, or it would skip
      * records if that partition were made again. One on a pending partition waits for its cut.
      */
-    public Cut<R> cut(Cuts cuts, Predicate<Slot> linked, Partitions partitions) {
+    public Cut<R> cut(Cuts cuts, Predicate<Slot> own, Partitions partitions, Members members) {
         Map<Slot, Commit> kept = new HashMap<>();
         boolean readLost = false;
-        boolean lostWithoutEpoch = false;
         for (Map.Entry<Slot, Commit> entry : offsets.entrySet()) {
-            if (!linked.test(entry.getKey())) {
-                continue;
-            }
             Commit commit = entry.getValue();
             PartitionId partition = partitions.find(entry.getKey(), commit.topicId());
             Position end = partition == null ? null : cuts.positions().get(partition);
-            if (partition != null && cuts.pending().contains(partition)) {
+            if (!own.test(entry.getKey()) || (partition != null && cuts.pending().contains(partition))) {
                 kept.put(entry.getKey(), commit);
             } else if (end == null) {
                 readLost |= commit.offset() > 0;
             } else {
-                kept.put(entry.getKey(), commit.at(CommitLimit.clamp(commit.position(), end)));
-                readLost |= commit.offset() > end.offset();
-                lostWithoutEpoch |= commit.offset() > end.offset() && !commit.hasEpoch();
+                boolean beyond = cuts.lossy() && commit.offset() > end.offset();
+                kept.put(entry.getKey(), beyond ? commit.loweredTo(end) : commit);
+                readLost |= beyond;
             }
         }
-        boolean keepsMembers = !cuts.lossy() || (findsTruncations() && !lostWithoutEpoch);
+        if (cuts.lossy() && !offsets.isEmpty()) {
+            startEmptyPartitions(cuts, partitions, members, kept);
+        }
+        boolean keepsMembers = !cuts.lossy() || (hasNowhereToResume() && !members.anyStatic());
         return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost, keepsMembers);
+    }
+
+    /** Whatever its {@code auto.offset.reset}, a member stood at 0 there. With no offset it would skip to the end. */
+    private void startEmptyPartitions(Cuts cuts, Partitions partitions, Members members, Map<Slot, Commit> kept) {
+        long latestMs = offsets.values().stream().mapToLong(Commit::timestampMs).max().orElseThrow();
+        for (Slot slot : members.assigned()) {
+            PartitionId partition = partitions.find(slot, Commit.NO_TOPIC_ID);
+            Position end = partition == null ? null : cuts.positions().get(partition);
+            if (partition != null && end != null && end.offset() == 0) {
+                kept.putIfAbsent(slot, new Commit(new Position(0, -1), "", latestMs, -1, partition.topic()));
+            }
+        }
     }
 
     /** This group, with earlier offsets wherever it has none. */
@@ -70,12 +90,8 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
         return !offsets.isEmpty() || !membership.isEmpty();
     }
 
-    /**
-     * Whether its members are better left running once records may be lost. Their stale commits must show by their
-     * epoch. Members with no offsets would resume from {@code auto.offset.reset}, which skips by default. A transactional
-     * group must go back to its committed offsets, since outputs that it saw committed may be gone.
-     */
-    private boolean findsTruncations() {
-        return !transactional && (offsets.isEmpty() || offsets.values().stream().anyMatch(Commit::hasEpoch));
+    /** Its members' own positions are all that it has: dismissed, they would skip to the end by default. */
+    private boolean hasNowhereToResume() {
+        return offsets.isEmpty() && !transactional;
     }
 }

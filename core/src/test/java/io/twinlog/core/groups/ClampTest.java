@@ -23,12 +23,14 @@ class ClampTest {
     private static final int EPOCH = EpochBands.firstEpoch(3);
     private static final Position END = new Position(900, EPOCH);
     private static final Cuts CUTS = new Cuts(5, true, new Positions(Map.of(CUT, END)), Set.of(PENDING));
+    private static final Cuts LOSSLESS = new Cuts(5, false, CUTS.positions(), Set.of());
+    private static final WriterGroup.Members NOBODY = new WriterGroup.Members(Set.of(), false);
 
     private static WriterGroup.Cut<String> cut(String topic, PartitionId partition, long offset) {
         var group = new WriterGroup<String>(
                 Map.of(new Slot(topic, partition.index()), commit(offset, EPOCH + 4)), false, List.of());
         return group.cut(
-                CUTS, slot -> slot.topic().equals("linked"), (slot, id) -> new PartitionId(TOPIC, slot.partition()));
+                CUTS, slot -> slot.topic().equals("linked"), (slot, id) -> new PartitionId(TOPIC, slot.partition()), NOBODY);
     }
 
     @Test
@@ -56,10 +58,10 @@ class ClampTest {
     }
 
     @Test
-    void anOffsetOnAnUnlinkedTopicNeitherCrossesNorCountsAsALoss() {
+    void anOffsetOnAnotherLinksTopicIsNeitherCutNorCountedAsALoss() {
         WriterGroup.Cut<String> cut = cut("other", CUT, 5000);
 
-        assertThat(cut.kept().offsets()).isEmpty();
+        assertThat(cut.kept().offsets().values()).containsExactly(commit(5000, EPOCH + 4));
         assertThat(cut.readLostRecords()).isFalse();
     }
 
@@ -74,28 +76,44 @@ class ClampTest {
     }
 
     @Test
-    void aFailoverDismissesMembersWhoseCommitsCarryNoEpoch() {
-        assertThat(keepsMembers(new Cuts(5, false, CUTS.positions(), Set.of()), false, commit(5, -1)))
-                .isTrue();
-        assertThat(keepsMembers(CUTS, false, commit(5, -1))).isFalse();
-        assertThat(keepsMembers(CUTS, false, commit(901, EPOCH), commit(900, -1)))
-                .isTrue();
-        assertThat(keepsMembers(CUTS, false, commit(5, EPOCH), commit(901, -1))).isFalse();
+    void aLoweredOffsetLosesItsMetadataAndASwitchoverLowersNone() {
+        Commit ahead = new Commit(new Position(901, EPOCH), "next 499 done", 0, -1, Commit.NO_TOPIC_ID);
+
+        assertThat(cut(CUTS, false, NOBODY, ahead).kept().offsets().values()).containsExactly(commit(900, EPOCH));
+        assertThat(cut(LOSSLESS, false, NOBODY, ahead).kept().offsets().values()).containsExactly(ahead);
     }
 
     @Test
-    void aFailoverKeepsMembersThatHaveNoOffsetsUnlessTheyUseTransactions() {
-        assertThat(keepsMembers(CUTS, false)).isTrue();
-        assertThat(keepsMembers(CUTS, true)).isFalse();
-        assertThat(keepsMembers(CUTS, true, commit(5, EPOCH))).isFalse();
+    void aFailoverDismissesTheMembersOfEveryGroupThatHasOffsets() {
+        assertThat(cut(LOSSLESS, true, NOBODY, commit(5, -1)).keepsMembers()).isTrue();
+        assertThat(cut(CUTS, false, NOBODY, commit(5, -1)).keepsMembers()).isFalse();
+        assertThat(cut(CUTS, false, NOBODY, commit(5, EPOCH)).keepsMembers()).isFalse();
     }
 
-    private static boolean keepsMembers(Cuts cuts, boolean transactional, Commit... commits) {
+    @Test
+    void aFailoverKeepsMembersThatHaveNoOffsetsUnlessTheyAreStaticOrUseTransactions() {
+        assertThat(cut(CUTS, false, NOBODY).keepsMembers()).isTrue();
+        assertThat(cut(CUTS, true, NOBODY).keepsMembers()).isFalse();
+        assertThat(cut(CUTS, false, new WriterGroup.Members(Set.of(), true)).keepsMembers()).isFalse();
+    }
+
+    @Test
+    void aDismissedGroupGetsAnOffsetOnlyWhereItsPartitionWasEmpty() {
+        Slot empty = new Slot("linked", 1);
+        Slot written = new Slot("linked", 2);
+        Cuts cuts = new Cuts(
+                5, true, new Positions(Map.of(CUT, END, PENDING, new Position(0, -1), NEVER_ARRIVED, END)), Set.of());
+
+        var kept = cut(cuts, false, new WriterGroup.Members(Set.of(empty, written), false), commit(5, EPOCH)).kept();
+
+        assertThat(kept.offsets()).doesNotContainKey(written).hasEntrySatisfying(empty, start -> assertThat(start.offset()).isZero());
+    }
+
+    private static WriterGroup.Cut<String> cut(Cuts cuts, boolean transactional, WriterGroup.Members members, Commit... commits) {
         Map<Slot, Commit> offsets = new HashMap<>();
         List.of(commits).forEach(commit -> offsets.put(new Slot("linked", offsets.size()), commit));
         return new WriterGroup<>(offsets, transactional, List.of("member"))
-                .cut(cuts, slot -> true, (slot, id) -> CUT)
-                .keepsMembers();
+                .cut(cuts, slot -> true, (slot, id) -> new PartitionId(TOPIC, slot.partition()), members);
     }
 
     @Test

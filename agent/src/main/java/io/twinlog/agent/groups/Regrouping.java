@@ -1,0 +1,39 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
+import java.time.Duration;
+import org.apache.kafka.coordinator.group.Group;
+
+/** Lets groups form again without Kafka's usual waits, for a while after a failover. */
+final class Regrouping {
+    /** Kafka's default {@code max.poll.interval.ms}: a member that is busy comes back within it. */
+    private static final Duration WINDOW = Duration.ofMinutes(5);
+
+    /** Outlasts the default heartbeat interval of either protocol. */
+    private static final int SHORT_SESSION_MS = 5500;
+
+    /** By then the members that a failover kept have either been heard or timed out. */
+    private static final Duration FIRST_SESSION = Duration.ofMinutes(1);
+
+    private Regrouping() {}
+
+    /** Runs just before Kafka lets a member in. */
+    static void joining(Shard shard, String name) {
+        GroupMark mark = shard.mark();
+        GroupMark.Failover failover = mark == null ? null : mark.failover();
+        if (failover == null || shard.access() != GroupAccess.OPEN) {
+            return;
+        }
+        long ageMs = System.currentTimeMillis() - failover.wallMillis();
+        Group group = shard.group(name);
+        if (group == null || group.isEmpty()) {
+            if (ageMs < WINDOW.toMillis()) {
+                shard.sessions().skipInitialDelay(name);
+            }
+        } else if (ageMs < FIRST_SESSION.toMillis() && shard.slots(name).isEmpty()) {
+            // The failover kept these members. The newcomer may replace one that died with its region.
+            shard.sessions().shorten(group, SHORT_SESSION_MS);
+        }
+    }
+}

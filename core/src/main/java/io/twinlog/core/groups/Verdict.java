@@ -1,0 +1,32 @@
+package io.twinlog.core.groups;
+
+import io.twinlog.core.link.Position;
+
+/**
+ * What becomes of a commit after a failover. Only one that takes a group's offset past the cut is in doubt, since it
+ * may count lost records. It is stored if its sender took its position from this cluster.
+ */
+public enum Verdict {
+    STORE,
+    /** Its own leader epoch shows that it counts lost records, so the cut is stored. */
+    LOWER,
+    /** Nothing shows whether it counts lost records or new ones. */
+    REFUSE;
+
+    /**
+     * @param end where the generation ends in which the sender may have read
+     * @param stored the group's present offset, or -1
+     * @param member whether Kafka takes the sender for a member. A failover leaves none to a group that has offsets
+     * @param upToDate whether the sender's connection has read the group here, or has gone back
+     */
+    public static Verdict of(Position committed, long end, long stored, boolean member, boolean upToDate) {
+        if (committed.offset() <= end || stored > end || upToDate || (member && stored >= 0)) {
+            return STORE;
+        }
+        if (committed.leaderEpoch() >= 0) {
+            return LOWER;
+        }
+        // A group without an offset has no place that it could lose.
+        return stored < 0 ? STORE : REFUSE;
+    }
+}
