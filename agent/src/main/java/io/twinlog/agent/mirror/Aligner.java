@@ -135,8 +135,9 @@ final class Aligner {
                             source.log().lineage().eras()));
             (plan.changesLog() ? changes : aligned).add(plan);
         }));
-        attach(link, aligned);
+        attach(link, withLostCommitsSaved(link, aligned));
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
+        changes.removeIf(Aligner::awaitsCauses);
         List<Plan> saved = inParallel(
                 changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
@@ -152,6 +153,17 @@ final class Aligner {
     private static boolean isRejoin(Link link) {
         Order order = link.state().order();
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
+    }
+
+    /** Emptying a copy that the writer's deletions have overtaken waits as raising its start would. */
+    private static boolean awaitsCauses(Plan plan) {
+        long deletesBelow = Math.min(plan.alignment().keepBelow(), plan.sourceStart());
+        boolean waits = plan.alignment().restart() != Restart.NONE
+                && deletesBelow > Math.max(plan.own().start(), plan.copy().startLimit());
+        if (waits) {
+            plan.copy().postpone(null);
+        }
+        return waits;
     }
 
     private static Map<Leader, Refills.Refill> sourceEnds(Stream<Plan> plans) {
@@ -255,17 +267,38 @@ final class Aligner {
             return List.of();
         }
         Leader leader = plan.copy().leader;
+        List<AbortedTransaction> undone =
+                UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
         try {
             broker.service(Quarantine.class)
                     .save(
                             link,
                             leader.log(),
                             plan.alignment().keepBelow(),
-                            plan.own().end());
+                            plan.own().end(),
+                            undone);
         } catch (RuntimeException e) {
             throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
         }
-        return UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
+        return undone;
+    }
+
+    /** A log that drops nothing can still hold a part of a lost transaction. */
+    private List<Plan> withLostCommitsSaved(Link link, List<Plan> plans) {
+        Quarantine quarantine = broker.service(Quarantine.class);
+        Map<Boolean, List<Plan>> holds = plans.stream()
+                .collect(Collectors.partitioningBy(plan -> plan.copy().shadow == null
+                        && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
+        List<Plan> saved = inParallel(
+                holds.getOrDefault(true, List.of()),
+                broker.service(Mirror.class).saves,
+                plan -> quarantine.save(
+                        link,
+                        plan.copy().leader.log(),
+                        plan.own().end(),
+                        plan.own().end()));
+        return Stream.concat(holds.getOrDefault(false, List.of()).stream(), saved.stream())
+                .toList();
     }
 
     private void record(Link link, List<Plan> plans, List<AbortedTransaction> undone) {

@@ -8,6 +8,7 @@ import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -60,20 +61,24 @@ class RangeReplayTest {
                                 .toArray(SimpleRecord[]::new))
                 .buffer());
         Suffix suffix = new Suffix("payments", 0, 10, 10 + values.length);
-        return new RangeReplay(new RangeReader(
-                new Saved(
-                        id,
-                        "main",
-                        2,
-                        TIME,
-                        new UUID(1, 1),
-                        suffix,
-                        values.length,
-                        batch.length,
-                        0,
-                        List.of(0L),
-                        replay),
-                piece -> batch));
+        return new RangeReplay(
+                new RangeReader(
+                        new Saved(
+                                id,
+                                "main",
+                                2,
+                                TIME,
+                                new UUID(1, 1),
+                                suffix,
+                                values.length,
+                                batch.length,
+                                0,
+                                List.of(0L),
+                                replay,
+                                null),
+                        piece -> batch,
+                        Map.of()),
+                record -> true);
     }
 
     private static ConsumerRecord<byte[], byte[]> onWriter(String value, long timestamp) {
@@ -93,7 +98,12 @@ class RangeReplayTest {
 
     private static List<String> written(RangeReplay replay) {
         List<String> values = new ArrayList<>();
-        replay.write(record -> true, record -> values.add(new String(record.value(), UTF_8)));
+        replay.reader.forEach(record -> {
+            if (replay.fate(record) == RangeReplay.Fate.GONE) {
+                replay.noteReplayed(record.offset());
+                values.add(new String(record.value(), UTF_8));
+            }
+        });
         return values;
     }
 }
