@@ -20,15 +20,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -268,7 +267,9 @@ class GroupsIT {
 
     @Test
     @Order(10)
-    void staleCommitsAreClampedAlsoByANewCoordinator() {
+    void staleCommitsAreClampedOrRefusedAlsoByANewCoordinator() {
+        east.reset("late-no-epoch", LOSSY, 200);
+        east.reset("late-whole-no-epoch", LOSSY, 200);
         for (String group : List.of("late", "late-no-epoch", "late-whole", "late-whole-no-epoch")) {
             TopicPartition coordinator = east.coordinatorOf(group);
             int leader = east.describe(coordinator).leader().id();
@@ -282,10 +283,11 @@ class GroupsIT {
         var stale = new OffsetAndMetadata(250, Optional.of(epochBeforeFailover), "");
 
         assertThat(commit(east, "late", stale)).isEqualTo(200);
-        assertThat(commit(east, "late-no-epoch", new OffsetAndMetadata(250))).isEqualTo(200);
+        assertThatThrownBy(() -> commit(east, "late-no-epoch", new OffsetAndMetadata(250)))
+                .isInstanceOf(CommitFailedException.class);
         assertThat(commitInTransaction("late-whole", stale)).isEqualTo(200);
-        assertThat(commitInTransaction("late-whole-no-epoch", new OffsetAndMetadata(250)))
-                .isEqualTo(200);
+        assertThatThrownBy(() -> commitInTransaction("late-whole-no-epoch", new OffsetAndMetadata(250)))
+                .isInstanceOf(CommitFailedException.class);
 
         try (KafkaConsumer<String, String> resumed = east.consumer("group.id", "late-no-epoch")) {
             resumed.assign(List.of(LOSSY));
@@ -319,23 +321,9 @@ class GroupsIT {
 
         assertThat(commit(west, "later", new OffsetAndMetadata(250, Optional.of(epochBeforeFailover), "")))
                 .isEqualTo(200);
-        assertThat(commit(west, "later-no-epoch", new OffsetAndMetadata(250))).isEqualTo(200);
+        assertThat(commit(west, "behind", new OffsetAndMetadata(250))).isEqualTo(250);
         assertThat(commit(west, "slow", new OffsetAndMetadata(170, Optional.of(epochBeforeFailover), "")))
                 .isEqualTo(170);
-    }
-
-    @Test
-    @Order(13)
-    void shareGroupsAreNamedAsUnsupported() {
-        try (var shared = new KafkaShareConsumer<>(
-                west.settings("group.id", "queue"), new StringDeserializer(), new StringDeserializer())) {
-            shared.subscribe(List.of(QUIET.topic()));
-            soon().until(() -> shared.poll(Duration.ofMillis(50)).isEmpty()
-                    && west.groups().contains("queue"));
-        }
-
-        soon().untilAsserted(() ->
-                assertThat(sandbox.run(WEST, "status").stdout()).contains("share_group_unsupported", "queue"));
     }
 
     private long groupOffsetsAgeMs() {

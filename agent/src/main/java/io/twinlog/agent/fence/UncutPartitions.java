@@ -3,8 +3,13 @@ package io.twinlog.agent.fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -14,7 +19,7 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 
 /**
- * Makes consumers wait to check their position in a partition that is still to be cut. One that passed the check on the
+ * Makes consumers wait to check their position in a partition that is still to be cut, at a failover or a rejoin. One that passed the check on the
  * uncut log would find itself out of range after the cut, and reset instead of rewinding.
  */
 public final class UncutPartitions implements Component {
@@ -33,7 +38,8 @@ public final class UncutPartitions implements Component {
         LinkView view = broker.view();
         for (var topic : ((OffsetsForLeaderEpochResponse) response).data().topics()) {
             for (var answer : topic.partitions()) {
-                if (answer.errorCode() == Errors.NONE.code() && isUncut(view, topic.topic(), answer.partition())) {
+                if (answer.errorCode() == Errors.NONE.code()
+                        && (isUncut(view, topic.topic(), answer.partition()) || mayHaveSuffix(view, topic.topic(), answer.partition()))) {
                     answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
                             .setLeaderEpoch(-1)
                             .setEndOffset(-1);
@@ -41,6 +47,17 @@ public final class UncutPartitions implements Component {
             }
         }
         return response;
+    }
+
+    /** An old writer's log has lost its suffix once it has a record of the new writer, or the rejoin has ended. */
+    private boolean mayHaveSuffix(LinkView view, String topic, int index) {
+        Link link = view.linkOfTopic(topic);
+        Order order = link == null ? null : link.state().order();
+        if (link == null || link.phase() != Phase.REJOINING || order == null || order.kind() != FlipReport.Kind.REJOIN) {
+            return false;
+        }
+        var log = broker.server().replicaManager().localLog(new TopicPartition(topic, index));
+        return log.isDefined() && EpochBands.bandOf(log.get().latestEpoch().orElse(0)) < link.generation();
     }
 
     private static boolean isUncut(LinkView view, String topic, int index) {

@@ -10,12 +10,14 @@ import io.twinlog.core.link.Shadow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.server.common.TransactionVersion;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,25 @@ final class Coordinator {
         return broker.links().stream().map(Link::spec).toList();
     }
 
+    TopicsImage topics() {
+        return broker.view().image().topics();
+    }
+
+    /** Sees what is written, replicated or not. */
+    <T> T read(Function<Shard, T> question) {
+        return Futures.await(CoordinatorInternals.runtime(broker)
+                .scheduleReadOperation("twinlog", partition, (loaded, committed) -> question.apply(shard(loaded))));
+    }
+
+    private Shard shard(GroupCoordinatorShard loaded) {
+        LinkView view = broker.view();
+        Link now = link(view);
+        if (now == null) {
+            throw new NoAnswer("link " + link.name() + " was deleted");
+        }
+        return new Shard(loaded, view, now);
+    }
+
     /** Waits for an operation. Its records may be split over batches, but stay in order. */
     <T> T run(Operation<T> operation) {
         return Futures.await(submit(operation));
@@ -88,12 +109,7 @@ final class Coordinator {
 
     private <T> CoordinatorResult<T, CoordinatorRecord> apply(
             GroupCoordinatorShard loaded, Operation<T> operation) {
-        LinkView view = broker.view();
-        Link now = link(view);
-        if (now == null) {
-            throw new NoAnswer("link " + link.name() + " was deleted");
-        }
-        Shard shard = new Shard(loaded, view, now);
+        Shard shard = shard(loaded);
         List<CoordinatorRecord> records = new ArrayList<>();
         T result = operation.run(shard, records);
         // Kafka misses a high watermark that moves just as a load ends. Until the next write, it then serves old

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups;
 
-import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import java.util.HashMap;
@@ -26,9 +25,7 @@ final class Copies {
         Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
         for (String name : shard.names()) {
             if (shard.isCopy(name)) {
-                Map<Slot, Commit> earlier = new HashMap<>();
-                shard.slots(name).forEach(slot -> earlier.compute(slot, (same, none) -> shard.offset(name, slot)));
-                all.put(name, groups.getOrDefault(name, ABSENT).over(earlier));
+                all.put(name, groups.getOrDefault(name, ABSENT).over(shard.offsets(name)));
             }
         }
         return all;

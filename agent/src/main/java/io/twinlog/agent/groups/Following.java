@@ -29,6 +29,7 @@ final class Following {
     private final ShadowReader reader;
     private final int generation;
     private final Consumer<Link> beforeFirstCopy;
+    private final Unplaced unplaced;
     private boolean dismissed;
     private @Nullable Basis replacedOn;
     private volatile @Nullable LinkSpec replacedFor;
@@ -48,6 +49,7 @@ final class Following {
         this.beforeFirstCopy = beforeFirstCopy;
         this.coordinator = coordinator;
         this.reader = reader;
+        unplaced = new Unplaced(coordinator);
         this.generation = generation;
     }
 
@@ -68,6 +70,7 @@ final class Following {
                 dismissed = coordinator.run(this::dismiss);
             }
             copy(link);
+            unplaced.review(link.spec(), reader.ledger());
             if (atEnd) {
                 currentNanos = System.nanoTime();
             }
@@ -101,6 +104,10 @@ final class Following {
     /** The writer's groups that are not copied, because they have members here. */
     List<String> conflicts() {
         return conflicts;
+    }
+
+    Set<String> unplaced() {
+        return unplaced.groups();
     }
 
     private boolean dismiss(Shard shard, List<CoordinatorRecord> records) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicPartition;
@@ -8,6 +9,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,13 @@ final class GroupAdvice {
                 @Advice.FieldValue("state") Enum<?> from,
                 @Advice.Argument(0) Enum<?> to) {
             return Loads.isAnothersOutcome(coordinator, from, to);
+        }
+    }
+
+    static final class Pattern {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.Argument(value = 2, readOnly = false) @Nullable Map<String, ResolvedRegularExpression> resolved) {
+            resolved = Patterns.narrow(resolved);
         }
     }
 

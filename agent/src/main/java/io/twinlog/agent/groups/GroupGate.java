@@ -81,6 +81,14 @@ final class GroupGate {
         }
     }
 
+    void shareMember(GroupCoordinatorShard coordinator, String name, boolean joins) {
+        Shard shard = shard(coordinator, name);
+        if (shard != null && shard.link().phase().writerSide() && ShareGroups.awaitsOffsets(shard, name)) {
+            throw flipping(shard);
+        }
+        member(coordinator, name, joins ? null : Group.GroupType.SHARE);
+    }
+
     void beforeFetch(GroupCoordinatorShard coordinator, String group) {
         served(coordinator, group);
     }
@@ -140,9 +148,8 @@ final class GroupGate {
     }
 
     private boolean isKept(GroupCoordinatorShard coordinator, String group) {
-        if (GroupMark.isReserved(group)) {
-            return broker.links().stream()
-                    .anyMatch(link -> GroupMark.group(link.spec()).equals(group));
+        if (Leftovers.isReserved(group)) {
+            return Leftovers.isInUse(broker.view(), group);
         }
         Shard shard = shard(coordinator, group);
         return shard != null && (shard.access() == GroupAccess.OPEN ? failedOverLately(shard) : shard.isCopy(group));
@@ -194,7 +201,7 @@ final class GroupGate {
     }
 
     private @Nullable Shard shard(GroupCoordinatorShard coordinator, String group) {
-        if (GroupMark.isReserved(group)) {
+        if (Leftovers.isReserved(group)) {
             throw new InvalidGroupIdException("This group ID is Twinlog's own; choose another.");
         }
         LinkView view = broker.view();

@@ -21,7 +21,7 @@ final class GroupHealth {
             return;
         }
         Set<String> live = new TreeSet<>();
-        Set<String> shared = new TreeSet<>();
+        Set<String> unplaced = new TreeSet<>();
         Long oldestMs = 0L;
         String error = null;
         for (Keeper keeper : keepers) {
@@ -33,9 +33,7 @@ final class GroupHealth {
             error = error == null ? keeper.lastError() : error;
             if (following != null) {
                 live.addAll(following.conflicts());
-                following.reader().shareGroups().stream()
-                        .filter(link.spec()::coversGroup)
-                        .forEach(shared::add);
+                unplaced.addAll(following.unplaced());
             }
         }
         report.syncs().add(new SyncHealth(SyncHealth.GROUP_OFFSETS, oldestMs, error));
@@ -50,15 +48,15 @@ final class GroupHealth {
                                             + named(live) + ".",
                                     "Give the standby's consumers a group ID of their own, or exclude these groups from the link."));
         }
-        if (!shared.isEmpty()) {
+        if (!unplaced.isEmpty()) {
             report.problems()
                     .add(
                             new Problem(
-                                    "share_group_unsupported",
+                                    "group_without_offset",
                                     false,
-                                    "Share groups are not supported, and these would start afresh after a flip: "
-                                            + named(shared) + ".",
-                                    "Use consumer groups, or reset these groups' offsets after a flip and exclude them from the link."));
+                                    "Members of these groups hold partitions in which they have never committed, so with auto.offset.reset=latest they may skip records there at a failover: "
+                                            + named(unplaced) + ".",
+                                    "Commit each partition's position once it is assigned, or set auto.offset.reset=earliest."));
         }
     }
 

@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -32,6 +33,8 @@ public final class GroupHooks {
             heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.CONSUMER);
         } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
             heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.STREAMS);
+        } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
+            gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0);
         } else if (request instanceof HeartbeatRequestData heartbeat) {
             gate().member(shard, heartbeat.groupId(), null);
         } else if (request instanceof JoinGroupRequestData join) {

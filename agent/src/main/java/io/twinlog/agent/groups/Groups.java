@@ -7,11 +7,13 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps.Coordinated;
 import io.twinlog.core.call.Steps.FlushCommits;
 import io.twinlog.core.call.Steps.ReconcileGroups;
 import io.twinlog.core.call.Steps.SettleGroups;
 import io.twinlog.core.link.Link;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +29,8 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.NotCoordinatorException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.image.MetadataDelta;
@@ -35,10 +39,14 @@ import org.apache.kafka.image.TopicImage;
 /** Consumer groups in one broker: a {@link Keeper} for each link and coordinator, and the steps that the driver asks for. */
 public final class Groups implements Component {
     private static final long STEP_WAIT_MILLIS = 3000;
+    private static final long SHARE_WAIT_MILLIS = 200;
+    private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
+    private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
     private static final long RECONCILE_POLL_MILLIS = 10;
 
     private final Broker broker;
     private final GroupGate gate;
+    private final ShareGroups shareGroups;
     private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
 
     private record Key(UUID link, int index) {}
@@ -48,7 +56,9 @@ public final class Groups implements Component {
         Objects.requireNonNull(CoordinatorInternals.runtime(broker));
         Sessions.check();
         gate = new GroupGate(broker);
+        shareGroups = new ShareGroups(broker);
         LostReads.serve(broker);
+        broker.requests().after(ApiKeys.METADATA, Patterns::narrowListing);
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
         broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
         broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));
@@ -70,7 +80,23 @@ public final class Groups implements Component {
     }
 
     @Override
+    public void start() {
+        broker.threads().repeat("share-groups", SHARE_PAUSE, () -> broker.links().forEach(this::syncShareGroups));
+        // For a coordinator that was not loaded when its link was deleted.
+        broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
+    }
+
+    private synchronized void syncShareGroups(Link link) {
+        if (link.phase().writerSide() && broker.protocolWith(link) >= ProtocolVersion.THIRD) {
+            keepersOf(link).values().forEach(keeper -> shareGroups.sync(keeper.coordinator()));
+        }
+    }
+
+    @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        if (previous.links().stream().anyMatch(link -> view.link(link.name()) == null)) {
+            broker.threads().workers().execute(() -> Leftovers.remove(broker));
+        }
         TopicImage topic = view.image().topics().getTopic(Coordinator.TOPIC);
         Set<Key> led = new HashSet<>();
         for (Link link : topic == null ? List.<Link>of() : view.links()) {
@@ -103,7 +129,13 @@ public final class Groups implements Component {
 
     /** Commits are refused from this version on, so an empty write behind the earlier ones waits for them all. */
     private Done flush(FlushCommits call) throws InterruptedException {
-        broker.awaitLink(call.link());
+        Link link = broker.awaitLink(call.link());
+        if (broker.view().image().topics().getTopic(Topic.SHARE_GROUP_STATE_TOPIC_NAME) != null) {
+            // What was noted a moment ago does as well, at the price of more deliveries.
+            CompletableFuture.runAsync(() -> syncShareGroups(link), broker.threads().workers())
+                    .completeOnTimeout(null, SHARE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
         var writes = CoordinatorInternals.runtime(broker)
                 .scheduleWriteAllOperation(
                         "twinlog-flush", shard -> new CoordinatorResult<>(List.<CoordinatorRecord>of(), Done.DONE));

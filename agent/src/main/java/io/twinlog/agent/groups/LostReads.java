@@ -9,6 +9,7 @@ import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -84,7 +85,7 @@ final class LostReads {
                 Position cut = cuts.positions().get(partition);
                 long start = cut == null ? 0 : cut.offset();
                 if (commit.offset() > start) {
-                    byGroup.computeIfAbsent(group, same -> new ArrayList<>())
+                    byGroup.computeIfAbsent(ShareOffsets.owner(group), same -> new ArrayList<>())
                             .add(new Suffix(slot.topic(), slot.partition(), start, commit.offset()));
                 }
             }

@@ -6,6 +6,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.OpenOffset;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -59,7 +60,7 @@ final class Settlement {
                             writeOffsets(shard, whole ? groups : Copies.overEarlier(shard, groups), records)));
             cut.entrySet().stream()
                     .filter(group -> group.getValue().readLostRecords())
-                    .forEach(group -> rewound.add(group.getKey()));
+                    .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             installMembers(whole ? cut : Map.of());
             if (cuts.keepsTransactions()) {

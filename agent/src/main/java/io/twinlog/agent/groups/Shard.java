@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
@@ -11,7 +12,9 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -81,7 +84,7 @@ final class Shard {
     }
 
     boolean covers(String group) {
-        return !GroupMark.isReserved(group) && link.spec().coversGroup(group);
+        return !GroupMark.isReserved(group) && link.spec().coversGroup(ShareOffsets.owner(group));
     }
 
     boolean covers(Slot slot) {
@@ -167,6 +170,12 @@ final class Shard {
     Commit offset(String group, Slot slot) {
         OffsetAndMetadata stored = CoordinatorInternals.offset(offsets, group, slot);
         return stored == null ? null : GroupRecords.commit(stored);
+    }
+
+    Map<Slot, Commit> offsets(String group) {
+        Map<Slot, Commit> committed = new HashMap<>();
+        slots(group).forEach(slot -> committed.compute(slot, (same, none) -> offset(group, slot)));
+        return committed;
     }
 
     boolean inTransaction(String group, Slot slot) {

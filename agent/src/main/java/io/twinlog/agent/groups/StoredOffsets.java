@@ -1,13 +1,16 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.CommitLimit;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
@@ -31,11 +34,25 @@ final class StoredOffsets {
                         && limit(shard, cuts, allAreOld, group, slot) instanceof CommitLimit.At at
                         && commit.offset() > at.end().offset()) {
                     records.add(GroupRecords.offset(group, slot, commit.loweredTo(at.end())));
-                    rewound.add(group);
+                    rewound.add(ShareOffsets.owner(group));
                 }
             }
         }
         return rewound;
+    }
+
+    /** A group's offsets as they will be once {@link #clampAll} has run. Fails while one of them awaits its cut. */
+    static Map<Slot, Commit> clamped(Shard shard, String group) {
+        Cuts cuts = shard.cuts();
+        Map<Slot, Commit> offsets = shard.offsets(group);
+        offsets.replaceAll((slot, commit) -> {
+            CommitLimit limit = cuts == null ? new CommitLimit.None() : limit(shard, cuts, false, group, slot);
+            if (limit instanceof CommitLimit.Pending) {
+                throw new NoAnswer(slot + " has not been cut yet");
+            }
+            return limit instanceof CommitLimit.At at && commit.offset() > at.end().offset() ? commit.loweredTo(at.end()) : commit;
+        });
+        return offsets;
     }
 
     /** A late cut opens its partition before {@link #clampAll} has run, so answers are clamped too. */

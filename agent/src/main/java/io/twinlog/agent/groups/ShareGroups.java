@@ -1,0 +1,208 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.PartitionId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the writer, keeps a copy of each share group's start offsets where they cross, and after a flip gives those that
+ * crossed to Kafka's share coordinator. What was acknowledged beyond a start offset is delivered again.
+ */
+final class ShareGroups {
+    /** A partition that Kafka has just been given is not described until it has stored that. */
+    private static final long SETTLING_MS = 10_000;
+
+    private static final long TIMEOUT_SECONDS = 5;
+
+    private final Broker broker;
+    private final ShareLeaders leaders;
+
+    /** @param held the offsets of its holder */
+    private record Known(int generation, boolean exists, Map<Slot, Commit> held) {}
+
+    ShareGroups(Broker broker) {
+        this.broker = broker;
+        leaders = new ShareLeaders(broker);
+    }
+
+    /** Whether the group's members must wait for the start offsets that a flip brought. */
+    static boolean awaitsOffsets(Shard shard, String name) {
+        return shard.cuts() != null && !isInForce(shard.offsets(ShareOffsets.holder(name)), shard.link().generation());
+    }
+
+    private static boolean isInForce(Map<Slot, Commit> held, int generation) {
+        return held.values().stream().allMatch(commit -> ShareOffsets.isInForce(commit, generation));
+    }
+
+    /** A group that fails is tried again the next time, and holds up no other. */
+    void sync(Coordinator coordinator) {
+        attempt(() -> coordinator.read(ShareGroups::list).forEach((name, group) -> attempt(() -> {
+            if (isInForce(group.held(), group.generation())) {
+                note(coordinator, name, group);
+            } else {
+                install(coordinator, name, group.generation());
+            }
+        })));
+    }
+
+    private static void attempt(Runnable work) {
+        try {
+            work.run();
+        } catch (NoAnswer | ApiException e) {
+            LoggerFactory.getLogger(ShareGroups.class).debug("Could not keep a share group: {}", e.getMessage());
+        }
+    }
+
+    private static Map<String, Known> list(Shard shard) {
+        Map<String, Known> found = new HashMap<>();
+        for (String name : isWriters(shard) ? shard.names() : List.<String>of()) {
+            String owner = ShareOffsets.owner(name);
+            if (ShareOffsets.isHolder(name) || shard.isShareGroup(name)) {
+                found.put(
+                        owner,
+                        new Known(shard.link().generation(), shard.isShareGroup(owner), shard.offsets(ShareOffsets.holder(owner))));
+            }
+        }
+        return found;
+    }
+
+    private static boolean isWriters(Shard shard) {
+        return shard.access() == GroupAccess.OPEN || shard.access() == GroupAccess.FROZEN;
+    }
+
+    private void note(Coordinator coordinator, String name, Known group) {
+        Map<Slot, Commit> now = group.exists() ? describe(name, group) : Map.of();
+        Set<Slot> gone = new HashSet<>(group.held().keySet());
+        group.held().forEach((slot, held) -> {
+            if (now.containsKey(slot) || System.currentTimeMillis() - held.timestampMs() < SETTLING_MS) {
+                gone.remove(slot);
+            }
+        });
+        write(coordinator, group.generation(), (shard, records) -> {
+            String holder = ShareOffsets.holder(name);
+            now.forEach((slot, start) -> {
+                Commit held = shard.offset(holder, slot);
+                if (shard.carries(slot) && (held == null || held.offset() != start.offset())) {
+                    records.add(GroupRecords.offset(holder, slot, start));
+                }
+            });
+            gone.forEach(slot -> records.add(GroupRecords.deletion(holder, slot)));
+            if (!group.exists() && gone.size() == group.held().size()) {
+                shard.remove(holder, records);
+            }
+            return Done.DONE;
+        });
+    }
+
+    private Map<Slot, Commit> describe(String name, Known group) {
+        var described = await(broker.server()
+                .groupCoordinator()
+                .describeShareGroupAllOffsets(null, new DescribeShareGroupOffsetsRequestGroup().setGroupId(name)));
+        Errors.forCode(described.errorCode()).maybeThrow();
+        Map<Slot, Commit> starts = new HashMap<>();
+        Map<PartitionId, Slot> unstored = new HashMap<>();
+        long now = System.currentTimeMillis();
+        for (var topic : described.topics()) {
+            UUID id = LinkView.id(topic.topicId());
+            for (var partition : topic.partitions()) {
+                Slot slot = new Slot(topic.topicName(), partition.partitionIndex());
+                if (partition.errorCode() == Errors.NONE.code() && partition.startOffset() >= 0) {
+                    starts.put(slot, ShareOffsets.noted(partition.startOffset(), id, group.generation(), now));
+                } else if (group.held().get(slot) != null) {
+                    starts.put(slot, group.held().get(slot));
+                } else {
+                    unstored.put(new PartitionId(id, slot.partition()), slot);
+                }
+            }
+        }
+        leaders.ask(name, List.copyOf(unstored.keySet()))
+                .forEach((id, offset) -> starts.put(unstored.get(id), ShareOffsets.noted(offset, id.topic(), group.generation(), now)));
+        return starts;
+    }
+
+    private void install(Coordinator coordinator, String name, int generation) {
+        String holder = ShareOffsets.holder(name);
+        Map<Slot, Commit> crossed = write(coordinator, generation, (shard, records) -> {
+            Map<Slot, Commit> cut = StoredOffsets.clamped(shard, holder);
+            if (shard.group(name) instanceof ShareGroup group) {
+                dismiss(shard, group, records);
+            }
+            return cut;
+        });
+        var request = new AlterShareGroupOffsetsRequestData().setGroupId(name);
+        crossed.forEach((slot, start) -> {
+            if (request.topics().find(slot.topic()) == null) {
+                request.topics().add(new AlterShareGroupOffsetsRequestTopic().setTopicName(slot.topic()));
+            }
+            request.topics()
+                    .find(slot.topic())
+                    .partitions()
+                    .add(new AlterShareGroupOffsetsRequestPartition().setPartitionIndex(slot.partition()).setStartOffset(start.offset()));
+        });
+        var answer = await(broker.server().groupCoordinator().alterShareGroupOffsets(null, name, request));
+        Errors.forCode(answer.errorCode()).maybeThrow();
+        answer.responses().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(partition -> Errors.forCode(partition.errorCode()))
+                .filter(error -> error != Errors.UNKNOWN_TOPIC_OR_PARTITION)
+                .forEach(Errors::maybeThrow);
+        write(coordinator, generation, (shard, records) -> {
+            long now = System.currentTimeMillis();
+            crossed.forEach((slot, start) -> records.add(
+                    GroupRecords.offset(holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
+            return Done.DONE;
+        });
+    }
+
+    /** Kafka resets only an empty group. The new epoch fences what leaders still hold from this cluster's last turn. */
+    private static void dismiss(Shard shard, ShareGroup group, List<CoordinatorRecord> records) {
+        String name = group.groupId();
+        shard.sessions().end(group);
+        for (String member : group.members().keySet()) {
+            records.add(GroupCoordinatorRecordHelpers.newShareGroupCurrentAssignmentTombstoneRecord(name, member));
+            records.add(GroupCoordinatorRecordHelpers.newShareGroupTargetAssignmentTombstoneRecord(name, member));
+            records.add(GroupCoordinatorRecordHelpers.newShareGroupMemberSubscriptionTombstoneRecord(name, member));
+        }
+        records.add(GroupCoordinatorRecordHelpers.newShareGroupEpochRecord(name, group.groupEpoch() + 1, 0));
+    }
+
+    private static <T> T write(Coordinator coordinator, int generation, Coordinator.Operation<T> operation) {
+        return coordinator.run((shard, records) -> {
+            if (!isWriters(shard) || shard.link().generation() != generation) {
+                throw new NoAnswer("this cluster no longer writes generation " + generation);
+            }
+            return operation.run(shard, records);
+        });
+    }
+
+    private static <T> T await(CompletableFuture<T> answer) {
+        return Futures.await(answer.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
+            throw new NoAnswer(Futures.message(failure));
+        }));
+    }
+}

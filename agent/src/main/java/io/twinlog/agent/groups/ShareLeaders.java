@@ -1,0 +1,79 @@
+package io.twinlog.agent.groups;
+
+import static io.twinlog.agent.broker.Private.field;
+import static io.twinlog.agent.broker.Private.method;
+import static io.twinlog.agent.broker.Private.run;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.link.PartitionId;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import kafka.server.share.SharePartition;
+import kafka.server.share.SharePartitionCache;
+import kafka.server.share.SharePartitionManager;
+import org.apache.kafka.server.share.SharePartitionKey;
+
+/** Asks partition leaders where a share group began. Kafka stores that only with the first acknowledgement. */
+final class ShareLeaders {
+    private static final Field CACHE = field(SharePartitionManager.class, "partitionCache");
+    private static final Method START = method(SharePartition.class, "startOffset");
+    private static final Method STATE = method(SharePartition.class, "partitionState");
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final Broker broker;
+
+    /** To the leader of each partition. */
+    record FindShareStarts(String group, List<PartitionId> partitions) implements Call<Found> {}
+
+    record Found(List<Start> starts) {}
+
+    record Start(PartitionId partition, long offset) {}
+
+    ShareLeaders(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(FindShareStarts.class, Access.NODE, (call, caller) -> find(call));
+    }
+
+    /** Leaves out the partitions that the group has not fetched, and those whose leader does not answer. */
+    Map<PartitionId, Long> ask(String group, List<PartitionId> partitions) {
+        var topics = broker.view().image().topics();
+        Map<Integer, List<PartitionId>> byLeader = new HashMap<>();
+        for (PartitionId id : partitions) {
+            var partition = topics.getPartition(LinkView.kafkaId(id.topic()), id.index());
+            if (partition != null && partition.leader >= 0) {
+                byLeader.computeIfAbsent(partition.leader, leader -> new ArrayList<>()).add(id);
+            }
+        }
+        List<CompletableFuture<Found>> answers = new ArrayList<>();
+        byLeader.forEach((leader, its) -> answers.add(broker.network()
+                .call(new Address.Broker(leader), new FindShareStarts(group, its), TIMEOUT)
+                .exceptionally(silent -> new Found(List.of()))));
+        return answers.stream()
+                .flatMap(answer -> answer.join().starts().stream())
+                .collect(Collectors.toMap(Start::partition, Start::offset));
+    }
+
+    private Found find(FindShareStarts call) {
+        var cache = (SharePartitionCache) run(() -> CACHE.get(broker.server().sharePartitionManager()));
+        List<Start> starts = new ArrayList<>();
+        for (PartitionId id : call.partitions()) {
+            SharePartition partition =
+                    cache.get(SharePartitionKey.getInstance(call.group(), LinkView.kafkaId(id.topic()), id.index()));
+            if (partition != null && run(() -> STATE.invoke(partition)).toString().equals("ACTIVE")) {
+                starts.add(new Start(id, (Long) run(() -> START.invoke(partition))));
+            }
+        }
+        return new Found(starts);
+    }
+}
