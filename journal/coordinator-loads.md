@@ -35,3 +35,14 @@ registration for some seconds, but already replays metadata that names it the le
 leader epoch, at an offset where the other replicas had other records of that epoch. No truncation finds such a difference. Mirroring had a check for this, and
 groups and transactional IDs had none; the write after each load made it likelier. Rather than a check in each, the append hook now refuses every
 coordinator's write until the metadata shows this run of the broker as unfenced. That covers Kafka's own timers too.
+
+## The end of the wrong load
+
+A rejoin hung once more, and this time the logs were kept. A coordinator was "out of sync with the underlying log": it expected offset 1 and got 68,921. Each reload read the whole log and
+then failed in the same way, so asking for new epochs was no cure.
+
+Kafka starts whichever coordinator is loading when any load of that partition ends. After a quick resignation and election, the first load's end started the second coordinator while it was
+still empty. Twinlog wrote to it, as a client might have. The failed write left its batch, with base offset 0, in a context that outlives reloads.
+
+Writing only after checking the coordinator's offset against the log would have spared Twinlog's own writes, but a client would still be told that its group has no offsets. So two hooks tie each coordinator to its own load, and
+ignore the end of any other (`Loads`). `GroupRacesIT` stages the order.

@@ -34,7 +34,7 @@ the commit gets `COORDINATOR_LOAD_IN_PROGRESS`.
 ## Commits with no epoch
 
 These cannot be decided: 1,000 may count lost records or new ones. Clamping always would hold a healthy consumer at the cut,
-and never clamping breaks the promise. The rule in `EpochlessCommits` clamps until the client shows that it reads here.
+and never clamping breaks the promise. Up to release 0.2.1 they were clamped until the client showed that it read here.
 
 The first rule ended after five minutes, and trusted any client that was still advancing ten seconds after its first stale commit.
 Both could skip under default settings: a consumer that commits `offset + 1` after each of 500 slow records is still on its last poll
@@ -43,6 +43,24 @@ between, but a failover is when applications get restarted. Now advancing counts
 suspect until the next flip. Members are spared that, since one that does not poll is removed, and a new coordinator would otherwise hold every idle
 partition's first commit. The price: a client that seeks and never fetches offsets shows lag for five minutes, not ten seconds. What is left: a last poll that
 takes longer than five minutes and commits as it goes. Asking each leader whether the client has fetched there would be exact, but puts work into every fetch.
+
+## Membership and the connection
+
+That rule knew a client by its ID and host, and it guessed wrong both ways. It missed every OffsetFetch below version 8, so seven libraries had commits acknowledged and not stored for five minutes.
+Sarama repeats the epoch that it fetched with its offset, and was held at the cut for good, even after a switchover.
+
+Since a failover now [dismisses members](dismissing-members.md), a member has joined here, and is believed whatever its epoch. Any other sender is believed if its connection has read the group. The
+stored offset is the durable part: once it is past the cut, a new coordinator doubts nothing there.
+
+| For a stranger's commit past the cut | Verdict |
+|---|---|
+| With an old epoch: refuse it | Java's `assign()` with `commitSync()` would throw, though it finds the truncation by its next poll. It is lowered, since its own epoch shows it stale |
+| With none: lower it | Changes the commit of an admin tool that is up to date |
+| With none: store it | The group skips if the client stops before its next commit |
+| With none: refuse it until it has advanced, or for a time | A client that works through its last poll advances too, for any time |
+| With none: refuse it until the connection reads the group or goes back | Chosen. The error is a dismissed member's |
+
+The price falls on a client that never reads its offsets, such as Flink's source: its commits fail, visibly, until the next flip or a reset. A group with no offset is not doubted, or no such job could ever start.
 
 ## Groups without offsets
 

@@ -35,11 +35,15 @@ flip time measures. So only two kinds are dismissed: groups that commit in trans
 offsets has an epoch. Kafka then refuses their stale commits as coming from unknown members. `ExactlyOnceIT` and `GroupsIT`
 run both kinds of outcome.
 
+Release 0.3.0 replaced that choice: see [dismissing members](dismissing-members.md).
+
 ## What failed
 
 The first switchover on real clusters carried no member, though the first failover did. The old writer dismissed its
 members as soon as it had handed over, and the standby, which was still fetching, mirrored the dismissal and installed
 that. The old writer now waits until it has read the new writer's mark.
+
+Each group was at first one atomic write, and 1,000 members did not fit in a batch. Nothing needed that: no group is served before the mark.
 
 ## What it costs
 
