@@ -67,6 +67,9 @@ librdkafka changes a coordinator's address only when the ID changes or a look-up
 The rule first applied to every client but Java's. One that dials anew for each look-up, as kafka-go does by its source, would never have got a coordinator.
 So it now goes by the library's name.
 
+kcat 1.7.1 exited at one of four switchovers with equal IDs. Its log shows librdkafka closing its own sockets when the node's address changed, and reporting that all brokers were down, which kcat takes as
+fatal. Any answer that moves an ID does that. Giving one cluster's brokers aliases would not, but every leader hint, coordinator and admin request would have to be translated. So `check` warns instead.
+
 ### A new epoch whose answer was lost
 
 Seed 73109 of `chaos` fenced a version 1 producer that repeated InitProducerId at a new coordinator. Kafka tells such a repeat from a zombie by the last epoch,

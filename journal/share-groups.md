@@ -15,6 +15,9 @@ log's end and skipped 1,283 records. Its progress lives in `__share_group_state`
 
 Share groups deliver at least once, so the price is within their contract: what was acknowledged beyond the start offset comes again.
 
+With that in place the consumer joined the new writer's group, and still read nothing. Unlike other consumers it keeps a partition's leader, whatever the metadata says, until that leader refuses the
+partition itself. The old writer had been hanging up, and now refuses.
+
 Kafka stores a start offset only with the first acknowledgement. Until then it is -1, and a reset to `latest` would skip on exactly the quiet partitions. So the coordinator asks the
 leader, which has it in memory.
 

@@ -11,6 +11,7 @@ import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.Struct;
 import org.apache.kafka.common.protocol.types.TaggedFields;
 import org.apache.kafka.common.protocol.types.Type;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ record AnyVersion(String group, String topic, Uuid topicId) {
             return name.contains("forgotten") || name.endsWith("_filter")
                     ? new Object[0]
                     : new Object[] {value(name, type.arrayElementType().orElseThrow(), numbers)};
+        }
+        if (type.toString().endsWith("RECORDS")) {
+            return MemoryRecords.EMPTY;
         }
         if (type.isNullable()) {
             return name.equals("name") ? topic : null;

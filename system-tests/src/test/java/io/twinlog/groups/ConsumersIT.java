@@ -397,7 +397,7 @@ class ConsumersIT {
     /** A standby hangs up on what only the writer can answer. */
     private boolean isAnswered(String cluster, String listener, AbstractRequest request) {
         try (KafkaConnection client = connect(cluster, listener)) {
-            return client.exchange(request, LIMIT) != null;
+            return client.exchange(request, Duration.ofSeconds(5)) != null;
         } catch (NoAnswer hungUp) {
             return false;
         }

@@ -5,18 +5,26 @@ import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.producers.Recent;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.message.ShareFetchRequestData;
+import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListGroupsResponse;
 import org.apache.kafka.common.requests.ListTransactionsResponse;
+import org.apache.kafka.common.requests.ShareFetchRequest;
+import org.apache.kafka.common.requests.ShareFetchResponse;
+import org.apache.kafka.common.requests.ShareRequestMetadata;
 import org.apache.kafka.network.Request;
 
 /** Turns clients away in the manner that makes each of them look for the writer. */
@@ -71,11 +79,18 @@ final class Dismissals {
             requests.fail(request, Errors.FETCH_SESSION_ID_NOT_FOUND.exception());
             return;
         }
+        ShareFetchRequestData share = request.body() instanceof ShareFetchRequest body ? body.data() : null;
+        if (share != null && share.shareSessionEpoch() != ShareRequestMetadata.INITIAL_EPOCH) {
+            requests.fail(request, Errors.SHARE_SESSION_NOT_FOUND.exception());
+            return;
+        }
         boolean again = again(refusedNanos, request);
         if ((again && hangUp) || wouldNotRetry(request)) {
             hangUp(request);
         } else if (fetch != null) {
             loop.schedule(again ? FETCH_PAUSE : Duration.ZERO, () -> requests.respond(request, refused(fetch, error)));
+        } else if (share != null) {
+            loop.schedule(again ? FETCH_PAUSE : Duration.ZERO, () -> requests.respond(request, refused(share, error)));
         } else {
             requests.fail(request, error.exception());
         }
@@ -97,6 +112,18 @@ final class Dismissals {
                 request.header().apiKey() == ApiKeys.LIST_GROUPS
                         ? new ListGroupsResponse(new ListGroupsResponseData())
                         : new ListTransactionsResponse(new ListTransactionsResponseData()));
+    }
+
+    /** A share consumer keeps its leader, whatever the metadata says, until that leader refuses the partition. */
+    private static ShareFetchResponse refused(ShareFetchRequestData fetch, Errors error) {
+        LinkedHashMap<TopicIdPartition, ShareFetchResponseData.PartitionData> partitions = new LinkedHashMap<>();
+        fetch.topics().forEach(topic -> topic.partitions().forEach(partition -> {
+            var id = new TopicIdPartition(topic.topicId(), partition.partitionIndex(), "");
+            var refusal = ShareFetchResponse.partitionResponse(id, error);
+            refusal.setAcknowledgeErrorCode(error.code()).currentLeader().setLeaderId(-1).setLeaderEpoch(-1);
+            partitions.put(id, refusal);
+        }));
+        return ShareFetchResponse.of(Errors.NONE, 0, partitions, List.of(), 0);
     }
 
     private static FetchResponse refused(FetchRequest fetch, Errors error) {

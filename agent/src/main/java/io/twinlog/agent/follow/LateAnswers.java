@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.network.Request;
@@ -38,6 +39,12 @@ final class LateAnswers {
                             .setLeaderId(NONE)
                             .setLeaderEpoch(NONE));
         });
+        on(ApiKeys.SHARE_FETCH, ShareFetchResponseData.class, data -> {
+            data.nodeEndpoints().clear();
+            data.responses().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .forEach(partition -> partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
+        });
         on(ApiKeys.PRODUCE, ProduceResponseData.class, data -> {
             data.nodeEndpoints().clear();
             data.responses().stream()
@@ -52,7 +59,7 @@ final class LateAnswers {
                         .forEach(partition -> partition.setLeaderEpoch(NONE));
             }
         });
-        for (ApiKeys api : List.of(ApiKeys.LIST_OFFSETS, ApiKeys.SHARE_FETCH, ApiKeys.SHARE_ACKNOWLEDGE)) {
+        for (ApiKeys api : List.of(ApiKeys.LIST_OFFSETS, ApiKeys.SHARE_ACKNOWLEDGE)) {
             broker.requests()
                     .after(
                             api,

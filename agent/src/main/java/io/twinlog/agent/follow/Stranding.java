@@ -45,6 +45,13 @@ final class Stranding {
                     "No listener follows this link, so clients must be moved by hand after a flip.",
                     "Name the clients' listener with 'link alter'."));
         }
+        if (watch.peer().hosts.values().stream().flatMap(List::stream).anyMatch(host -> broker.registeredBrokers().contains(host.node().id()))) {
+            problems.add(new Problem(
+                    "equal-node-ids",
+                    false,
+                    "The clusters share node IDs, so at a flip a broker seems to change its address. Some clients move slowly, and kcat may exit.",
+                    "Give one cluster's brokers other IDs, or run kcat with -E."));
+        }
         int version = LocalLayouts.transactionVersion(broker.view().image());
         if (watch.peerAnswers() && watch.peer().transactionVersion != version) {
             problems.add(new Problem(

@@ -55,13 +55,6 @@ final class ClusterProblems {
                             + " is in sync, which may be too few to take writes after a flip.",
                     "Start the standby's other brokers, or let them catch up."));
         }
-        if (!standby && view.image().topics().getTopic("__share_group_state") != null) {
-            problems.add(new Problem(
-                    "share-groups",
-                    false,
-                    "Share groups are in use, and their progress is not mirrored.",
-                    "After a flip, reset each share group's offsets with kafka-share-groups."));
-        }
         return problems;
     }
 }
