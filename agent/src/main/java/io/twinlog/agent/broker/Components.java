@@ -25,6 +25,7 @@ final class Components {
 
         // Leases and flips.
         all.add(new io.twinlog.agent.protocol.Protocol(broker));
+        all.add(new io.twinlog.agent.protocol.ClosedCluster(broker));
 
         // Following clients, the fence and producers.
         all.add(new Following(broker));
@@ -51,6 +52,7 @@ final class Components {
         all.add(new io.twinlog.agent.permissions.Permissions(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
+        all.add(new io.twinlog.agent.readiness.OtherDirection(broker));
         all.add(new StatusService(broker));
 
         return all;

@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartiti
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
+import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.metadata.VersionRange;
 import org.apache.kafka.network.Request;
@@ -32,6 +33,13 @@ final class ControllerAdvice {
                 @Advice.Return QuorumController controller,
                 @Advice.FieldValue("leaderImbalanceCheckIntervalNs") OptionalLong balancing) {
             ControllerHooks.built(controller, balancing.isPresent());
+        }
+    }
+
+    static final class Bootstrap {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Return(readOnly = false, typing = Assigner.Typing.DYNAMIC) Object result) {
+            result = TwinlogQuorum.withRecords(result, ServingStore.closedFromTheStart(TwinlogQuorum.records(result)));
         }
     }
 

@@ -5,11 +5,16 @@ import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Unanswered;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class StockGroup extends Worker {
     private static final long COMMIT_US = Clock.SECOND_US / 2;
     private static final long RESUME_US = 10 * Clock.SECOND_US;
+    private static final long PAUSE_US = 7 * Clock.SECOND_US;
 
     private final Map<TopicPartition, Long> committed = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> processed = new HashMap<>();
     private int unanswered;
 
     StockGroup(Stage stage, Client client) {
@@ -30,37 +37,50 @@ final class StockGroup extends Worker {
         Layout layout = stage.layout;
         boolean resumes = client.groupStyle() == Client.GroupStyle.RESUMING;
         String protocol = client.groupStyle() == Client.GroupStyle.CONSUMER_PROTOCOL ? "consumer" : "classic";
-        try (var consumer = stage.consumer(
-                client,
-                Map.of(
-                        "group.id",
-                        layout.kafkaName(client),
-                        "group.protocol",
-                        protocol,
-                        "isolation.level",
-                        "read_committed"))) {
+        Map<String, Object> settings = new HashMap<>(Map.of(
+                "group.id", layout.kafkaName(client), "group.protocol", protocol, "isolation.level", "read_committed"));
+        if (client.habit() == Client.Habit.STATIC_ID) {
+            settings.put("group.instance.id", layout.kafkaName(client));
+        }
+        try (var consumer = stage.consumer(client, settings)) {
             List<TopicPartition> partitions =
                     layout.partitionsOf(client).mapToObj(layout::name).toList();
             if (resumes) {
                 consumer.assign(partitions);
             } else {
-                consumer.subscribe(partitions.stream()
-                        .map(TopicPartition::topic)
-                        .distinct()
-                        .toList());
+                consumer.subscribe(
+                        partitions.stream()
+                                .map(TopicPartition::topic)
+                                .distinct()
+                                .toList(),
+                        new ForgetOnRevocation());
             }
             unanswered = 0;
             long commitUs = 0;
             long resumeUs = Clock.nowUs() + stage.random(client).nextLong(RESUME_US);
             Drain drain = new Drain(layout, consumer, stage.finalEnds);
             while (!drain.over()) {
-                drain.poll().forEach(record -> stage.events.accept(stage.read(client, record)));
+                for (var record : drain.poll()) {
+                    stage.events.accept(stage.read(client, record));
+                    processed.put(
+                            new TopicPartition(record.topic(), record.partition()),
+                            new OffsetAndMetadata(record.offset() + 1));
+                }
+                if (client.habit() == Client.Habit.PAUSES) {
+                    pauseAnother(consumer);
+                }
                 ready |= !consumer.assignment().isEmpty();
                 long nowUs = Clock.nowUs();
                 boolean resumeDue = resumes && nowUs >= resumeUs && stage.producing;
                 if (nowUs >= commitUs && !resumeDue) {
                     unanswered++;
-                    consumer.commitAsync((offsets, error) -> noteCommit(offsets, error, nowUs));
+                    OffsetCommitCallback note = (offsets, error) -> noteCommit(offsets, error, nowUs);
+                    if (client.habit() == Client.Habit.COMMITS_WITHOUT_EPOCHS) {
+                        consumer.commitAsync(Map.copyOf(processed), note);
+                        processed.clear();
+                    } else {
+                        consumer.commitAsync(note);
+                    }
                     commitUs = nowUs + COMMIT_US;
                 }
                 // Asking for the offsets while a commit is under way could rightly give the older ones.
@@ -71,6 +91,26 @@ final class StockGroup extends Worker {
                 }
             }
         }
+    }
+
+    /** What an application that commits its own offsets must do. */
+    private final class ForgetOnRevocation implements ConsumerRebalanceListener {
+        @Override
+        public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            processed.keySet().removeAll(partitions);
+        }
+
+        @Override
+        public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+    }
+
+    /** Keeps every other partition paused, and swaps them every few seconds. */
+    private void pauseAnother(KafkaConsumer<byte[], byte[]> consumer) {
+        long turn = Clock.nowUs() / PAUSE_US;
+        var paused = consumer.assignment().stream()
+                .collect(Collectors.partitioningBy(one -> stage.producing && (one.partition() + turn) % 2 == 0));
+        consumer.pause(paused.get(true));
+        consumer.resume(paused.get(false));
     }
 
     private void noteCommit(
