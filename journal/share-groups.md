@@ -18,6 +18,9 @@ Share groups deliver at least once, so the price is within their contract: what 
 With that in place the consumer joined the new writer's group, and still read nothing. Unlike other consumers it keeps a partition's leader, whatever the metadata says, until that leader refuses the
 partition itself. The old writer had been hanging up, and now refuses.
 
+After a switch back the consumer then read 4,000 records again. It reaches the leader before its heartbeat is refused, and the leader still had the group's state from this cluster's last turn.
+So a leader now asks the coordinator before it serves a share group in a new generation, and drops what it has cached.
+
 Kafka stores a start offset only with the first acknowledgement. Until then it is -1, and a reset to `latest` would skip on exactly the quiet partitions. So the coordinator asks the
 leader, which has it in memory.
 

@@ -142,7 +142,7 @@ class ConsumersIT {
             other.exchange(
                     new ApiVersionsRequest(new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"), (short) 3),
                     LIMIT);
-            assertThat(other.<MetadataResponse>call(MetadataRequest.Builder.allTopics(), LIMIT).data().topics())
+            assertThat(((MetadataResponse) other.exchange(MetadataRequest.Builder.allTopics().build(), LIMIT)).data().topics())
                     .extracting(topic -> topic.name())
                     .contains(FOREIGN.topic())
                     .noneMatch(name -> name.startsWith("__twinlog"));

@@ -62,6 +62,13 @@ public final class Groups implements Component {
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
         broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
         broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));
+        broker.calls().serve(ShareFetches.AwaitShareGroup.class, Access.NODE, (call, caller) -> {
+            Keeper keeper = keepers.get(new Key(call.link(), broker.server().groupCoordinator().partitionFor(call.group())));
+            if (keeper == null) {
+                throw new NoAnswer("this broker does not coordinate " + call.group());
+            }
+            return ShareGroups.requireInForce(keeper.coordinator(), call.group(), call.generation());
+        });
         broker.health()
                 .register((link, report) ->
                         GroupHealth.report(link, keepersOf(link).values(), report));

@@ -48,6 +48,7 @@ final class ShareGroups {
     ShareGroups(Broker broker) {
         this.broker = broker;
         leaders = new ShareLeaders(broker);
+        new ShareFetches(broker, leaders);
     }
 
     /** Whether the group's members must wait for the start offsets that a flip brought. */
@@ -57,6 +58,14 @@ final class ShareGroups {
 
     private static boolean isInForce(Map<Slot, Commit> held, int generation) {
         return held.values().stream().allMatch(commit -> ShareOffsets.isInForce(commit, generation));
+    }
+
+    /** Fails until the group may be served in this generation. */
+    static Done requireInForce(Coordinator coordinator, String name, int generation) {
+        if (!coordinator.read(shard -> isWriters(shard) && shard.link().generation() == generation && !awaitsOffsets(shard, name))) {
+            throw new NoAnswer("share group " + name + " awaits its start offsets");
+        }
+        return Done.DONE;
     }
 
     /** A group that fails is tried again the next time, and holds up no other. */

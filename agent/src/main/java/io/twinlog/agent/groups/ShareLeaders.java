@@ -64,8 +64,18 @@ final class ShareLeaders {
                 .collect(Collectors.toMap(Start::partition, Start::offset));
     }
 
+    /** Makes this broker read the group's state anew. */
+    void forget(String group) {
+        SharePartitionCache cache = cache();
+        cache.cachedSharePartitionKeys().stream().filter(key -> key.groupId().equals(group)).toList().forEach(cache::remove);
+    }
+
+    private SharePartitionCache cache() {
+        return (SharePartitionCache) run(() -> CACHE.get(broker.server().sharePartitionManager()));
+    }
+
     private Found find(FindShareStarts call) {
-        var cache = (SharePartitionCache) run(() -> CACHE.get(broker.server().sharePartitionManager()));
+        SharePartitionCache cache = cache();
         List<Start> starts = new ArrayList<>();
         for (PartitionId id : call.partitions()) {
             SharePartition partition =
