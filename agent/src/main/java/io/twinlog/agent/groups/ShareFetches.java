@@ -2,9 +2,10 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.records.LogCalls;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ShareFetchRequest;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 
 /**
@@ -51,10 +53,8 @@ final class ShareFetches {
         if (ready.get(question) != null) {
             return false;
         }
-        int index = broker.server().groupCoordinator().partitionFor(group);
         Executor workers = broker.threads().workers();
-        broker.network()
-                .call(LogCalls.leaderOf(broker, Coordinator.TOPIC, index), question, TIMEOUT)
+        ask(view, question)
                 .whenCompleteAsync(
                         (done, failure) -> {
                             if (failure == null) {
@@ -68,6 +68,14 @@ final class ShareFetches {
                         },
                         workers);
         return true;
+    }
+
+    private CompletableFuture<Done> ask(LinkView view, AwaitShareGroup question) {
+        TopicImage offsets = view.image().topics().getTopic(Coordinator.TOPIC);
+        var partition = offsets == null ? null : offsets.partitions().get(broker.server().groupCoordinator().partitionFor(question.group()));
+        return partition == null || partition.leader < 0
+                ? CompletableFuture.failedFuture(new NoAnswer("the group has no coordinator"))
+                : broker.network().call(new Address.Broker(partition.leader), question, TIMEOUT);
     }
 
     private synchronized void open(AwaitShareGroup group) {

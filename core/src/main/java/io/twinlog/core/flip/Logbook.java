@@ -4,6 +4,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;
@@ -47,6 +48,12 @@ final class Logbook {
         return new Event(id, site.loop.wallMillis(), link.name(), link.generation(), kind, summary, List.of(), null);
     }
 
+    /** An event that changes no state, and may happen again in the same one. */
+    static Event occurrence(Site site, Link link, String kind, String summary) {
+        String id = link.spec().id() + "/" + kind + "/" + site.randomIds.get();
+        return new Event(id, site.loop.wallMillis(), link.name(), link.generation(), kind, summary, List.of(), null);
+    }
+
     /** The report is stored without its list of cuts, which {@link Cuts} holds in less space. */
     Logbook report(FlipReport whole, ReportSlices slices) {
         FlipReport report = slices.names().isEmpty() ? whole : Reports.withoutLists(whole);
@@ -70,6 +77,13 @@ final class Logbook {
 
     Logbook cuts(Cuts cuts) {
         attachments.put(Cuts.KEY, Json.write(cuts));
+        return this;
+    }
+
+    Logbook unsettled(boolean transactionsWait, int generation) {
+        if (transactionsWait) {
+            attachments.put(Unsettled.KEY, Json.write(new Unsettled(generation)));
+        }
         return this;
     }
 
