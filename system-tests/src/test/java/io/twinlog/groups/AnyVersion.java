@@ -51,9 +51,11 @@ record AnyVersion(String group, String topic, Uuid topicId) {
         if (type instanceof Schema inner) {
             return fill(inner, numbers);
         }
-        long number = numbers.getOrDefault(name, name.matches(".*(epoch|generation_id|replica_id|producer_id|retention_time_ms)") ? -1L : 0L);
+        long number = numbers.getOrDefault(
+                name, name.matches(".*(epoch|generation_id|replica_id|producer_id|retention_time_ms)") ? -1L : 0L);
         return switch (type.toString().replace("COMPACT_", "")) {
-            case "STRING" -> name.matches("group.*|key|coordinator_keys") ? group : name.equals("member_id") ? "" : topic;
+            case "STRING" ->
+                name.matches("group.*|key|coordinator_keys") ? group : name.equals("member_id") ? "" : topic;
             case "UUID" -> topicId;
             case "BOOLEAN" -> Boolean.FALSE;
             case "INT8" -> Byte.valueOf((byte) number);

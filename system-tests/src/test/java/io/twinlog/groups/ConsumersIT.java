@@ -105,14 +105,20 @@ class ConsumersIT {
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         following = Clients.following(sandbox);
-        east.admin(admin -> admin.createTopics(List.of(new NewTopic(ORDERS.topic(), 2, (short) 1), new NewTopic(JOBS.topic(), 1, (short) 1))).all());
-        west.admin(admin -> admin.createTopics(List.of(new NewTopic(FOREIGN.topic(), 1, (short) 1))).all());
+        east.admin(admin -> admin.createTopics(
+                        List.of(new NewTopic(ORDERS.topic(), 2, (short) 1), new NewTopic(JOBS.topic(), 1, (short) 1)))
+                .all());
+        west.admin(admin -> admin.createTopics(List.of(new NewTopic(FOREIGN.topic(), 1, (short) 1)))
+                .all());
         sandbox.link("--topics", "app-.*", "--groups", "app-.*");
         sandbox.createLink("other", WEST, "--topics", "other-.*", "--groups", "other-.*");
         east.produce(ORDERS, (int) CUT);
         west.produce(FOREIGN, 50);
         east.awaitEnd(FOREIGN, 50);
-        ordersId = east.admin(admin -> admin.describeTopics(List.of(ORDERS.topic())).topicNameValues().get(ORDERS.topic())).topicId();
+        ordersId = east.admin(admin -> admin.describeTopics(List.of(ORDERS.topic()))
+                        .topicNameValues()
+                        .get(ORDERS.topic()))
+                .topicId();
         oldEpoch = east.readAll(ORDERS.topic()).get(0).leaderEpoch().orElseThrow();
         jobs = new ShareReader(following, "app-queue", JOBS.topic());
     }
@@ -130,19 +136,27 @@ class ConsumersIT {
     @Test
     @Order(1)
     void patternsDoNotMatchTwinlogsTopics() {
-        Set<String> all = west.admin(admin -> admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
-        assertThat(all)
-                .anyMatch(name -> name.startsWith("__twinlog"));
-        try (KafkaConsumer<String, String> consumer = west.consumer("group.id", "pattern", "group.protocol", "consumer")) {
+        Set<String> all = west.admin(admin ->
+                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+        assertThat(all).anyMatch(name -> name.startsWith("__twinlog"));
+        try (KafkaConsumer<String, String> consumer =
+                west.consumer("group.id", "pattern", "group.protocol", "consumer")) {
             consumer.subscribe(new SubscriptionPattern(".*(log|rates).*"));
             poll(consumer, 50);
             assertThat(consumer.assignment()).containsExactly(FOREIGN);
         }
         try (KafkaConnection other = connect(WEST, Node.DIRECT)) {
             other.exchange(
-                    new ApiVersionsRequest(new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"), (short) 3),
+                    new ApiVersionsRequest(
+                            new ApiVersionsRequestData()
+                                    .setClientSoftwareName("librdkafka")
+                                    .setClientSoftwareVersion("2"),
+                            (short) 3),
                     LIMIT);
-            assertThat(((MetadataResponse) other.exchange(MetadataRequest.Builder.allTopics().build(), LIMIT)).data().topics())
+            assertThat(((MetadataResponse) other.exchange(
+                                    MetadataRequest.Builder.allTopics().build(), LIMIT))
+                            .data()
+                            .topics())
                     .extracting(topic -> topic.name())
                     .contains(FOREIGN.topic())
                     .noneMatch(name -> name.startsWith("__twinlog"));
@@ -166,7 +180,9 @@ class ConsumersIT {
         stray.commitSync();
         Map<String, Integer> epochs = new HashMap<>();
         try (KafkaConnection writer = connect(EAST, Node.DIRECT)) {
-            IntStream.range(0, CROWD).forEach(i -> epochs.put("member-" + i, heartbeat(writer, "member-" + i, 0).memberEpoch()));
+            IntStream.range(0, CROWD)
+                    .forEach(i -> epochs.put(
+                            "member-" + i, heartbeat(writer, "member-" + i, 0).memberEpoch()));
         }
 
         switchOver(WEST);
@@ -175,7 +191,9 @@ class ConsumersIT {
         assertThatThrownBy(stray::commitSync).isInstanceOf(CommitFailedException.class);
         assertThat(west.offset("app-stray", ORDERS)).isEqualTo(10);
         try (KafkaConnection writer = connect(WEST, Node.DIRECT)) {
-            epochs.forEach((member, epoch) -> assertThat(Errors.forCode(heartbeat(writer, member, epoch).errorCode())).isEqualTo(Errors.NONE));
+            epochs.forEach((member, epoch) -> assertThat(
+                            Errors.forCode(heartbeat(writer, member, epoch).errorCode()))
+                    .isEqualTo(Errors.NONE));
         }
         stray.close(CloseOptions.timeout(Duration.ZERO));
     }
@@ -194,21 +212,33 @@ class ConsumersIT {
         east.produce(JOBS, 10);
 
         awaitJobs(east, first);
-        assertThat(jobs.read().size() - before).as("it did not go back to where it left this cluster").isLessThan(1000);
+        assertThat(jobs.read().size() - before)
+                .as("it did not go back to where it left this cluster")
+                .isLessThan(1000);
     }
 
     @Test
     @Order(4)
     void checkNamesAGroupThatHoldsAPartitionWithoutAnOffset() {
         for (String protocol : PROTOCOLS) {
-            KafkaConsumer<String, String> consumer = subscribed(following, "group.id", "app-paused-" + protocol, "group.protocol", protocol, "auto.offset.reset", "latest", "max.poll.records", "1");
+            KafkaConsumer<String, String> consumer = subscribed(
+                    following,
+                    "group.id",
+                    "app-paused-" + protocol,
+                    "group.protocol",
+                    protocol,
+                    "auto.offset.reset",
+                    "latest",
+                    "max.poll.records",
+                    "1");
             east.reset("app-paused-" + protocol, ORDERS, CUT - 1);
             poll(consumer, 1);
             consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(CUT, Optional.of(oldEpoch), "")));
             paused.put(protocol, consumer);
         }
 
-        soon().untilAsserted(() -> assertThat(sandbox.run(WEST, "check", "--link", Sandbox.LINK).stdout())
+        soon().untilAsserted(() -> assertThat(
+                        sandbox.run(WEST, "check", "--link", Sandbox.LINK).stdout())
                 .contains("group_without_offset", "app-paused-classic", "app-paused-consumer"));
     }
 
@@ -220,15 +250,20 @@ class ConsumersIT {
             die(joined("app-static-" + protocol, protocol, true, "group.instance.id", "one"));
         }
         KafkaConsumer<String, String> uncommitted = joined("app-uncommitted", "classic", false);
-        east.admin(admin -> admin.alterConsumerGroupOffsets("app-ahead", Map.of(ORDERS, new OffsetAndMetadata(CUT + 5, "next 20 done"))).all());
+        east.admin(admin -> admin.alterConsumerGroupOffsets(
+                        "app-ahead", Map.of(ORDERS, new OffsetAndMetadata(CUT + 5, "next 20 done")))
+                .all());
         east.reset("app-assigned", ORDERS, 90);
         west.awaitOffset("app-assigned", ORDERS, 90);
         // Each coordinator's records have crossed once a later one has.
-        for (String group : east.groups().stream().filter(name -> name.startsWith("app-") && !name.equals("app-queue")).toList()) {
+        for (String group : east.groups().stream()
+                .filter(name -> name.startsWith("app-") && !name.equals("app-queue"))
+                .toList()) {
             follow(group);
         }
         sandbox.cut(EAST, WEST);
-        PROTOCOLS.forEach(protocol -> restarted.put(protocol, joined("app-static-" + protocol, protocol, false, "group.instance.id", "one")));
+        PROTOCOLS.forEach(protocol ->
+                restarted.put(protocol, joined("app-static-" + protocol, protocol, false, "group.instance.id", "one")));
         east.produce(ORDERS, 50);
         east.produce(JOBS, 50);
         for (KafkaConsumer<String, String> consumer : paused.values()) {
@@ -245,10 +280,15 @@ class ConsumersIT {
         west.produce(QUIET, 5);
         west.produce(ORDERS, 100);
         for (String group : List.of("app-uncommitted", "app-dead-classic", "app-dead-consumer")) {
-            KafkaConsumer<String, String> replacement =
-                    subscribed(following, "group.id", group, "group.protocol", group.endsWith("consumer") ? "consumer" : "classic");
+            KafkaConsumer<String, String> replacement = subscribed(
+                    following,
+                    "group.id",
+                    group,
+                    "group.protocol",
+                    group.endsWith("consumer") ? "consumer" : "classic");
             // The dead member's session would last 45 s.
-            soon().atMost(Duration.ofSeconds(20)).until(() -> !replacement.poll(Duration.ofMillis(50)).isEmpty());
+            soon().atMost(Duration.ofSeconds(20))
+                    .until(() -> !replacement.poll(Duration.ofMillis(50)).isEmpty());
         }
     }
 
@@ -274,7 +314,10 @@ class ConsumersIT {
     @Test
     @Order(7)
     void aStaticMemberThatRestartedWithinTheLossIsNotFenced() {
-        restarted.values().forEach(consumer -> soon().until(() -> !consumer.poll(Duration.ofMillis(50)).records(QUIET).isEmpty()));
+        restarted
+                .values()
+                .forEach(consumer -> soon().until(() ->
+                        !consumer.poll(Duration.ofMillis(50)).records(QUIET).isEmpty()));
     }
 
     @Test
@@ -292,7 +335,9 @@ class ConsumersIT {
     @Test
     @Order(9)
     void aLoweredOffsetLosesItsMetadata() {
-        OffsetAndMetadata lowered = west.admin(admin -> admin.listConsumerGroupOffsets("app-ahead").partitionsToOffsetAndMetadata()).get(ORDERS);
+        OffsetAndMetadata lowered = west.admin(
+                        admin -> admin.listConsumerGroupOffsets("app-ahead").partitionsToOffsetAndMetadata())
+                .get(ORDERS);
 
         assertThat(lowered.offset()).isEqualTo(CUT);
         assertThat(lowered.metadata()).isEmpty();
@@ -303,7 +348,9 @@ class ConsumersIT {
     void aCommitPastTheCutIsRefusedAtEveryVersionUntilItsConnectionHasReadTheGroupAtAny() {
         for (short version : ApiKeys.OFFSET_COMMIT.allVersions()) {
             try (KafkaConnection client = connect(WEST, Node.CLIENTS)) {
-                assertThat(commit(client, "app-assigned", version, 150, -1)).as("version " + version).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+                assertThat(commit(client, "app-assigned", version, 150, -1))
+                        .as("version " + version)
+                        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
             }
         }
         assertThat(west.offset("app-assigned", ORDERS)).isEqualTo(90);
@@ -315,7 +362,9 @@ class ConsumersIT {
                     client.exchange(about("app-assigned").request(read, version, Map.of()), LIMIT);
                     // Sarama gives every commit the epoch that it read with its offset.
                     for (int epoch : List.of(-1, oldEpoch)) {
-                        assertThat(commit(client, "app-assigned", latest, 150, epoch)).as(read + " " + version).isEqualTo(Errors.NONE);
+                        assertThat(commit(client, "app-assigned", latest, 150, epoch))
+                                .as(read + " " + version)
+                                .isEqualTo(Errors.NONE);
                         assertThat(west.offset("app-assigned", ORDERS)).isEqualTo(150);
                         commit(client, "app-assigned", latest, 90, -1);
                     }
@@ -358,7 +407,10 @@ class ConsumersIT {
     @Order(13)
     void noHookFailsAtAnyVersionOfAConsumersRequests() throws IOException {
         List<ApiKeys> apis = ApiKeys.clientApis().stream()
-                .filter(api -> api.name().matches("METADATA|PRODUCE|FETCH|FIND_COORDINATOR|HEARTBEAT|LIST_OFFSETS|OFFSET_.*|SHARE_.*|.*GROUP.*|.*TXN.*|API_VERSIONS|INIT_PRODUCER_ID|DELETE_RECORDS"))
+                .filter(
+                        api -> api.name()
+                                .matches(
+                                        "METADATA|PRODUCE|FETCH|FIND_COORDINATOR|HEARTBEAT|LIST_OFFSETS|OFFSET_.*|SHARE_.*|.*GROUP.*|.*TXN.*|API_VERSIONS|INIT_PRODUCER_ID|DELETE_RECORDS"))
                 .filter(api -> !api.clusterAction && api.name().indexOf("_STATE") < 0)
                 .toList();
         int answered = 0;
@@ -366,13 +418,18 @@ class ConsumersIT {
             for (String listener : List.of(Node.CLIENTS, Node.DIRECT)) {
                 for (ApiKeys api : apis) {
                     for (short version = api.oldestVersion(); version <= api.latestVersion(false); version++) {
-                        answered += isAnswered(cluster, listener, about("app-any").request(api, version, Map.of("acks", 1L))) ? 1 : 0;
+                        answered += isAnswered(
+                                        cluster, listener, about("app-any").request(api, version, Map.of("acks", 1L)))
+                                ? 1
+                                : 0;
                     }
                 }
             }
-            assertThat(Files.readString(sandbox.cluster(cluster).brokers().get(0).output()))
+            assertThat(Files.readString(
+                            sandbox.cluster(cluster).brokers().get(0).output()))
                     .doesNotContain("its interceptor failed")
-                    .doesNotContainPattern("Exception.*\\s+at io\\.twinlog\\.agent\\.(groups|follow)\\.(Group|Stale|Commit|Dis|Dir|Foll)");
+                    .doesNotContainPattern(
+                            "Exception.*\\s+at io\\.twinlog\\.agent\\.(groups|follow)\\.(Group|Stale|Commit|Dis|Dir|Foll)");
         }
         assertThat(answered).isGreaterThan(500);
     }
@@ -380,7 +437,10 @@ class ConsumersIT {
     @Test
     @Order(14)
     void deletingALinkRemovesItsReservedGroups() {
-        String mark = "__twinlog.link." + sandbox.twinlog(WEST, "link", "describe", "--link", Sandbox.LINK).findValue("id").asText();
+        String mark = "__twinlog.link."
+                + sandbox.twinlog(WEST, "link", "describe", "--link", Sandbox.LINK)
+                        .findValue("id")
+                        .asText();
         assertThat(exists(mark)).isTrue();
 
         sandbox.twinlog(WEST, "link", "delete", "--link", Sandbox.LINK);
@@ -390,7 +450,9 @@ class ConsumersIT {
 
     private boolean exists(String group) {
         try (KafkaConnection client = connect(WEST, Node.DIRECT)) {
-            return !client.exchange(about(group).request(ApiKeys.DESCRIBE_GROUPS, (short) 6, Map.of()), LIMIT).errorCounts().containsKey(Errors.GROUP_ID_NOT_FOUND);
+            return !client.exchange(about(group).request(ApiKeys.DESCRIBE_GROUPS, (short) 6, Map.of()), LIMIT)
+                    .errorCounts()
+                    .containsKey(Errors.GROUP_ID_NOT_FOUND);
         }
     }
 
@@ -404,7 +466,11 @@ class ConsumersIT {
     }
 
     private Errors commit(KafkaConnection client, String group, short version, long offset, long epoch) {
-        var request = about(group).request(ApiKeys.OFFSET_COMMIT, version, Map.of("committed_offset", offset, "committed_leader_epoch", epoch));
+        var request = about(group)
+                .request(
+                        ApiKeys.OFFSET_COMMIT,
+                        version,
+                        Map.of("committed_offset", offset, "committed_leader_epoch", epoch));
         return client.exchange(request, LIMIT).errorCounts().keySet().iterator().next();
     }
 
@@ -414,7 +480,10 @@ class ConsumersIT {
 
     /** Together the members' records are larger than one batch. */
     private static ConsumerGroupHeartbeatResponseData heartbeat(KafkaConnection broker, String member, int epoch) {
-        var data = new ConsumerGroupHeartbeatRequestData().setGroupId("app-crowd").setMemberId(member).setMemberEpoch(epoch);
+        var data = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId("app-crowd")
+                .setMemberId(member)
+                .setMemberEpoch(epoch);
         if (epoch == 0) {
             byte[] noise = new byte[8000];
             new Random(member.hashCode()).nextBytes(noise);
@@ -423,29 +492,38 @@ class ConsumersIT {
                     .setSubscribedTopicNames(List.of("app-absent"))
                     .setTopicPartitions(List.of());
         }
-        return (ConsumerGroupHeartbeatResponseData) broker.call(new ConsumerGroupHeartbeatRequest.Builder(data), LIMIT).data();
+        return (ConsumerGroupHeartbeatResponseData) broker.call(new ConsumerGroupHeartbeatRequest.Builder(data), LIMIT)
+                .data();
     }
 
     private KafkaConnection connect(String cluster, String listener) {
-        return KafkaConnection.open(Endpoint.parse(sandbox.cluster(cluster).brokers().get(0).address(listener)), Dialer.of(Map::of), LIMIT);
+        return KafkaConnection.open(
+                Endpoint.parse(sandbox.cluster(cluster).brokers().get(0).address(listener)), Dialer.of(Map::of), LIMIT);
     }
 
     private void switchOver(String cluster) {
-        soon().until(() -> sandbox.run(cluster, "status", "--link", Sandbox.LINK).json().path("promotable").asBoolean());
+        soon().until(() -> sandbox.run(cluster, "status", "--link", Sandbox.LINK)
+                .json()
+                .path("promotable")
+                .asBoolean());
         sandbox.twinlog(cluster, "switchover", "--link", Sandbox.LINK);
     }
 
     /** Commits for another group of the same coordinator, and waits until that has crossed. */
     private void follow(String group) {
         TopicPartition coordinator = east.coordinatorOf(group);
-        String later = IntStream.range(0, 1000).mapToObj(i -> group + "-later-" + i)
-                .filter(name -> east.coordinatorOf(name).equals(coordinator)).findFirst().orElseThrow();
+        String later = IntStream.range(0, 1000)
+                .mapToObj(i -> group + "-later-" + i)
+                .filter(name -> east.coordinatorOf(name).equals(coordinator))
+                .findFirst()
+                .orElseThrow();
         east.reset(later, ORDERS, 1);
         west.awaitOffset(later, ORDERS, 1);
     }
 
     private KafkaConsumer<String, String> joined(String group, String protocol, boolean commits, String... more) {
-        String[] settings = Stream.concat(Stream.of("group.id", group, "group.protocol", protocol), Stream.of(more)).toArray(String[]::new);
+        String[] settings = Stream.concat(Stream.of("group.id", group, "group.protocol", protocol), Stream.of(more))
+                .toArray(String[]::new);
         KafkaConsumer<String, String> consumer = subscribed(following, settings);
         soon().until(() -> {
             consumer.poll(Duration.ofMillis(50));
@@ -480,6 +558,8 @@ class ConsumersIT {
     }
 
     private static long end(Clients cluster, TopicPartition partition) {
-        return cluster.admin(admin -> admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition)).offset();
+        return cluster.admin(admin -> admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                        .partitionResult(partition))
+                .offset();
     }
 }

@@ -39,7 +39,8 @@ public final class UncutPartitions implements Component {
         for (var topic : ((OffsetsForLeaderEpochResponse) response).data().topics()) {
             for (var answer : topic.partitions()) {
                 if (answer.errorCode() == Errors.NONE.code()
-                        && (isUncut(view, topic.topic(), answer.partition()) || mayHaveSuffix(view, topic.topic(), answer.partition()))) {
+                        && (isUncut(view, topic.topic(), answer.partition())
+                                || mayHaveSuffix(view, topic.topic(), answer.partition()))) {
                     answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
                             .setLeaderEpoch(-1)
                             .setEndOffset(-1);
@@ -53,7 +54,10 @@ public final class UncutPartitions implements Component {
     private boolean mayHaveSuffix(LinkView view, String topic, int index) {
         Link link = view.linkOfTopic(topic);
         Order order = link == null ? null : link.state().order();
-        if (link == null || link.phase() != Phase.REJOINING || order == null || order.kind() != FlipReport.Kind.REJOIN) {
+        if (link == null
+                || link.phase() != Phase.REJOINING
+                || order == null
+                || order.kind() != FlipReport.Kind.REJOIN) {
             return false;
         }
         var log = broker.server().replicaManager().localLog(new TopicPartition(topic, index));

@@ -117,12 +117,16 @@ final class Dismissals {
     /** A share consumer keeps its leader, whatever the metadata says, until that leader refuses the partition. */
     private static ShareFetchResponse refused(ShareFetchRequestData fetch, Errors error) {
         LinkedHashMap<TopicIdPartition, ShareFetchResponseData.PartitionData> partitions = new LinkedHashMap<>();
-        fetch.topics().forEach(topic -> topic.partitions().forEach(partition -> {
-            var id = new TopicIdPartition(topic.topicId(), partition.partitionIndex(), "");
-            var refusal = ShareFetchResponse.partitionResponse(id, error);
-            refusal.setAcknowledgeErrorCode(error.code()).currentLeader().setLeaderId(-1).setLeaderEpoch(-1);
-            partitions.put(id, refusal);
-        }));
+        fetch.topics()
+                .forEach(topic -> topic.partitions().forEach(partition -> {
+                    var id = new TopicIdPartition(topic.topicId(), partition.partitionIndex(), "");
+                    var refusal = ShareFetchResponse.partitionResponse(id, error);
+                    refusal.setAcknowledgeErrorCode(error.code())
+                            .currentLeader()
+                            .setLeaderId(-1)
+                            .setLeaderEpoch(-1);
+                    partitions.put(id, refusal);
+                }));
         return ShareFetchResponse.of(Errors.NONE, 0, partitions, List.of(), 0);
     }
 

@@ -25,7 +25,13 @@ enum Kind {
             // The clusters' producer IDs never collide, so either may issue one.
             case INIT_PRODUCER_ID -> TransactionRequest.of(request) == null ? ANYWHERE : COORDINATOR;
             case METADATA, FIND_COORDINATOR -> DIRECTIONS;
-            case PRODUCE, FETCH, SHARE_FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH, DELETE_RECORDS, DESCRIBE_PRODUCERS -> LEADER;
+            case PRODUCE,
+                    FETCH,
+                    SHARE_FETCH,
+                    LIST_OFFSETS,
+                    OFFSET_FOR_LEADER_EPOCH,
+                    DELETE_RECORDS,
+                    DESCRIBE_PRODUCERS -> LEADER;
             case OFFSET_COMMIT,
                     OFFSET_FETCH,
                     OFFSET_DELETE,

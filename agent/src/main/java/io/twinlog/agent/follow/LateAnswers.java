@@ -43,7 +43,8 @@ final class LateAnswers {
             data.nodeEndpoints().clear();
             data.responses().stream()
                     .flatMap(topic -> topic.partitions().stream())
-                    .forEach(partition -> partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
+                    .forEach(partition ->
+                            partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
         });
         on(ApiKeys.PRODUCE, ProduceResponseData.class, data -> {
             data.nodeEndpoints().clear();

@@ -45,7 +45,10 @@ final class Stranding {
                     "No listener follows this link, so clients must be moved by hand after a flip.",
                     "Name the clients' listener with 'link alter'."));
         }
-        if (watch.peer().hosts.values().stream().flatMap(List::stream).anyMatch(host -> broker.registeredBrokers().contains(host.node().id()))) {
+        if (watch.peer().hosts.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(
+                        host -> broker.registeredBrokers().contains(host.node().id()))) {
             problems.add(new Problem(
                     "equal-node-ids",
                     false,

@@ -24,7 +24,8 @@ record CommitRequest(String group, int memberEpoch, boolean transactional, List<
                                 new Slot(topic.name(), each.partitionIndex()),
                                 new Position(each.committedOffset(), each.committedLeaderEpoch()),
                                 to -> each.setCommittedOffset(to.offset())
-                                        .setCommittedLeaderEpoch(to.leaderEpoch()).setCommittedMetadata("")))));
+                                        .setCommittedLeaderEpoch(to.leaderEpoch())
+                                        .setCommittedMetadata("")))));
         return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), false, entries);
     }
 
@@ -36,7 +37,8 @@ record CommitRequest(String group, int memberEpoch, boolean transactional, List<
                                 new Slot(topic.name(), each.partitionIndex()),
                                 new Position(each.committedOffset(), each.committedLeaderEpoch()),
                                 to -> each.setCommittedOffset(to.offset())
-                                        .setCommittedLeaderEpoch(to.leaderEpoch()).setCommittedMetadata("")))));
+                                        .setCommittedLeaderEpoch(to.leaderEpoch())
+                                        .setCommittedMetadata("")))));
         return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), true, entries);
     }
 

@@ -42,7 +42,11 @@ final class Committers {
     Committers(Broker broker) {
         this.broker = broker;
         // Kafka's own tool describes a group before it resets its offsets.
-        for (ApiKeys api : List.of(ApiKeys.OFFSET_FETCH, ApiKeys.DESCRIBE_GROUPS, ApiKeys.CONSUMER_GROUP_DESCRIBE, ApiKeys.STREAMS_GROUP_DESCRIBE)) {
+        for (ApiKeys api : List.of(
+                ApiKeys.OFFSET_FETCH,
+                ApiKeys.DESCRIBE_GROUPS,
+                ApiKeys.CONSUMER_GROUP_DESCRIBE,
+                ApiKeys.STREAMS_GROUP_DESCRIBE)) {
             broker.requests().after(api, this::answered);
         }
     }
@@ -85,7 +89,8 @@ final class Committers {
         if (request instanceof OffsetFetchRequest fetch) {
             return fetch.groups().stream()
                     .map(group -> group.groupId())
-                    .filter(group -> ((OffsetFetchResponse) response).group(group).errorCode() == Errors.NONE.code())
+                    .filter(group ->
+                            ((OffsetFetchResponse) response).group(group).errorCode() == Errors.NONE.code())
                     .toList();
         }
         Map<String, Short> errors = new HashMap<>();

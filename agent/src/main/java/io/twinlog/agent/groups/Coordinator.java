@@ -107,8 +107,7 @@ final class Coordinator {
         return broker.server().replicaManager().localLogOrException(partition);
     }
 
-    private <T> CoordinatorResult<T, CoordinatorRecord> apply(
-            GroupCoordinatorShard loaded, Operation<T> operation) {
+    private <T> CoordinatorResult<T, CoordinatorRecord> apply(GroupCoordinatorShard loaded, Operation<T> operation) {
         Shard shard = shard(loaded);
         List<CoordinatorRecord> records = new ArrayList<>();
         T result = operation.run(shard, records);

@@ -92,7 +92,9 @@ final class GroupAdvice {
 
     static final class Pattern {
         @Advice.OnMethodEnter
-        static void enter(@Advice.Argument(value = 2, readOnly = false) @Nullable Map<String, ResolvedRegularExpression> resolved) {
+        static void enter(
+                @Advice.Argument(value = 2, readOnly = false) @Nullable
+                        Map<String, ResolvedRegularExpression> resolved) {
             resolved = Patterns.narrow(resolved);
         }
     }

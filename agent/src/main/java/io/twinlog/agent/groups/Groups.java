@@ -63,7 +63,8 @@ public final class Groups implements Component {
         broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
         broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));
         broker.calls().serve(ShareFetches.AwaitShareGroup.class, Access.NODE, (call, caller) -> {
-            Keeper keeper = keepers.get(new Key(call.link(), broker.server().groupCoordinator().partitionFor(call.group())));
+            Keeper keeper = keepers.get(
+                    new Key(call.link(), broker.server().groupCoordinator().partitionFor(call.group())));
             if (keeper == null) {
                 throw new NoAnswer("this broker does not coordinate " + call.group());
             }
@@ -88,7 +89,8 @@ public final class Groups implements Component {
 
     @Override
     public void start() {
-        broker.threads().repeat("share-groups", SHARE_PAUSE, () -> broker.links().forEach(this::syncShareGroups));
+        broker.threads()
+                .repeat("share-groups", SHARE_PAUSE, () -> broker.links().forEach(this::syncShareGroups));
         // For a coordinator that was not loaded when its link was deleted.
         broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
     }
@@ -139,7 +141,8 @@ public final class Groups implements Component {
         Link link = broker.awaitLink(call.link());
         if (broker.view().image().topics().getTopic(Topic.SHARE_GROUP_STATE_TOPIC_NAME) != null) {
             // What was noted a moment ago does as well, at the price of more deliveries.
-            CompletableFuture.runAsync(() -> syncShareGroups(link), broker.threads().workers())
+            CompletableFuture.runAsync(
+                            () -> syncShareGroups(link), broker.threads().workers())
                     .completeOnTimeout(null, SHARE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
                     .join();
         }

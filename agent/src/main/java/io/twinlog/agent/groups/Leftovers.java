@@ -23,7 +23,8 @@ final class Leftovers {
     static boolean isInUse(LinkView view, String reserved) {
         return ShareOffsets.isHolder(reserved)
                 ? view.linkOfGroup(ShareOffsets.owner(reserved)) != null
-                : view.links().stream().anyMatch(link -> GroupMark.group(link.spec()).equals(reserved));
+                : view.links().stream()
+                        .anyMatch(link -> GroupMark.group(link.spec()).equals(reserved));
     }
 
     /** In each coordinator that this broker has loaded. One that fails is found the next time. */

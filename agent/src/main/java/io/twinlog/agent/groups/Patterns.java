@@ -17,7 +17,8 @@ public final class Patterns {
     private Patterns() {}
 
     /** For the patterns that a coordinator resolves. Null if that failed. */
-    public static @Nullable Map<String, ResolvedRegularExpression> narrow(@Nullable Map<String, ResolvedRegularExpression> resolved) {
+    public static @Nullable Map<String, ResolvedRegularExpression> narrow(
+            @Nullable Map<String, ResolvedRegularExpression> resolved) {
         if (resolved == null) {
             return null;
         }
@@ -25,7 +26,9 @@ public final class Patterns {
         resolved.forEach((pattern, found) -> narrowed.put(
                 pattern,
                 new ResolvedRegularExpression(
-                        found.topics().stream().filter(topic -> !Internal.isTwinlogs(topic)).collect(Collectors.toSet()),
+                        found.topics().stream()
+                                .filter(topic -> !Internal.isTwinlogs(topic))
+                                .collect(Collectors.toSet()),
                         found.version(),
                         found.timestamp())));
         return narrowed;

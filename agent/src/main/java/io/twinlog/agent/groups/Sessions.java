@@ -79,7 +79,10 @@ final class Sessions {
                     .filter(member -> !member.isAwaitingJoin())
                     .forEach(member -> run(() -> CLASSIC_SESSION.invoke(groups, classic, member, (long) sessionMs)));
         } else if (group instanceof ConsumerGroup consumers) {
-            consumers.members().keySet().forEach(id -> run(() -> CONSUMER_SESSION.invoke(groups, group.groupId(), id, sessionMs)));
+            consumers
+                    .members()
+                    .keySet()
+                    .forEach(id -> run(() -> CONSUMER_SESSION.invoke(groups, group.groupId(), id, sessionMs)));
         }
     }
 

@@ -104,7 +104,8 @@ final class Settlement {
         Map<String, WriterGroup<CoordinatorRecord>> clamped = new HashMap<>();
         groups.forEach((name, group) -> {
             if (shard.covers(name)) {
-                WriterGroup.Cut<CoordinatorRecord> cut = group.cut(cuts, shard::covers, shard::partition, shard.members(group));
+                WriterGroup.Cut<CoordinatorRecord> cut =
+                        group.cut(cuts, shard::covers, shard::partition, shard.members(group));
                 clamped.put(name, cut.kept());
                 all.put(name, cut);
             }

@@ -63,7 +63,8 @@ final class ShareFetches {
                             } else {
                                 // The consumer asks again at once.
                                 CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS, workers)
-                                        .execute(() -> broker.requests().fail(request, Errors.SHARE_SESSION_NOT_FOUND.exception()));
+                                        .execute(() -> broker.requests()
+                                                .fail(request, Errors.SHARE_SESSION_NOT_FOUND.exception()));
                             }
                         },
                         workers);
@@ -72,7 +73,9 @@ final class ShareFetches {
 
     private CompletableFuture<Done> ask(LinkView view, AwaitShareGroup question) {
         TopicImage offsets = view.image().topics().getTopic(Coordinator.TOPIC);
-        var partition = offsets == null ? null : offsets.partitions().get(broker.server().groupCoordinator().partitionFor(question.group()));
+        var partition = offsets == null
+                ? null
+                : offsets.partitions().get(broker.server().groupCoordinator().partitionFor(question.group()));
         return partition == null || partition.leader < 0
                 ? CompletableFuture.failedFuture(new NoAnswer("the group has no coordinator"))
                 : broker.network().call(new Address.Broker(partition.leader), question, TIMEOUT);

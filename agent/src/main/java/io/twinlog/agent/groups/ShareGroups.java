@@ -53,7 +53,9 @@ final class ShareGroups {
 
     /** Whether the group's members must wait for the start offsets that a flip brought. */
     static boolean awaitsOffsets(Shard shard, String name) {
-        return shard.cuts() != null && !isInForce(shard.offsets(ShareOffsets.holder(name)), shard.link().generation());
+        return shard.cuts() != null
+                && !isInForce(
+                        shard.offsets(ShareOffsets.holder(name)), shard.link().generation());
     }
 
     private static boolean isInForce(Map<Slot, Commit> held, int generation) {
@@ -62,7 +64,8 @@ final class ShareGroups {
 
     /** Fails until the group may be served in this generation. */
     static Done requireInForce(Coordinator coordinator, String name, int generation) {
-        if (!coordinator.read(shard -> isWriters(shard) && shard.link().generation() == generation && !awaitsOffsets(shard, name))) {
+        if (!coordinator.read(
+                shard -> isWriters(shard) && shard.link().generation() == generation && !awaitsOffsets(shard, name))) {
             throw new NoAnswer("share group " + name + " awaits its start offsets");
         }
         return Done.DONE;
@@ -70,13 +73,15 @@ final class ShareGroups {
 
     /** A group that fails is tried again the next time, and holds up no other. */
     void sync(Coordinator coordinator) {
-        attempt(() -> coordinator.read(ShareGroups::list).forEach((name, group) -> attempt(() -> {
-            if (isInForce(group.held(), group.generation())) {
-                note(coordinator, name, group);
-            } else {
-                install(coordinator, name, group.generation());
-            }
-        })));
+        attempt(() -> coordinator
+                .read(ShareGroups::list)
+                .forEach((name, group) -> attempt(() -> {
+                    if (isInForce(group.held(), group.generation())) {
+                        note(coordinator, name, group);
+                    } else {
+                        install(coordinator, name, group.generation());
+                    }
+                })));
     }
 
     private static void attempt(Runnable work) {
@@ -94,7 +99,10 @@ final class ShareGroups {
             if (ShareOffsets.isHolder(name) || shard.isShareGroup(name)) {
                 found.put(
                         owner,
-                        new Known(shard.link().generation(), shard.isShareGroup(owner), shard.offsets(ShareOffsets.holder(owner))));
+                        new Known(
+                                shard.link().generation(),
+                                shard.isShareGroup(owner),
+                                shard.offsets(ShareOffsets.holder(owner))));
             }
         }
         return found;
@@ -150,7 +158,8 @@ final class ShareGroups {
             }
         }
         leaders.ask(name, List.copyOf(unstored.keySet()))
-                .forEach((id, offset) -> starts.put(unstored.get(id), ShareOffsets.noted(offset, id.topic(), group.generation(), now)));
+                .forEach((id, offset) ->
+                        starts.put(unstored.get(id), ShareOffsets.noted(offset, id.topic(), group.generation(), now)));
         return starts;
     }
 
@@ -171,7 +180,9 @@ final class ShareGroups {
             request.topics()
                     .find(slot.topic())
                     .partitions()
-                    .add(new AlterShareGroupOffsetsRequestPartition().setPartitionIndex(slot.partition()).setStartOffset(start.offset()));
+                    .add(new AlterShareGroupOffsetsRequestPartition()
+                            .setPartitionIndex(slot.partition())
+                            .setStartOffset(start.offset()));
         });
         var answer = await(broker.server().groupCoordinator().alterShareGroupOffsets(null, name, request));
         Errors.forCode(answer.errorCode()).maybeThrow();
@@ -182,8 +193,8 @@ final class ShareGroups {
                 .forEach(Errors::maybeThrow);
         write(coordinator, generation, (shard, records) -> {
             long now = System.currentTimeMillis();
-            crossed.forEach((slot, start) -> records.add(
-                    GroupRecords.offset(holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
+            crossed.forEach((slot, start) -> records.add(GroupRecords.offset(
+                    holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
             return Done.DONE;
         });
     }
@@ -210,8 +221,9 @@ final class ShareGroups {
     }
 
     private static <T> T await(CompletableFuture<T> answer) {
-        return Futures.await(answer.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
-            throw new NoAnswer(Futures.message(failure));
-        }));
+        return Futures.await(
+                answer.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
+                    throw new NoAnswer(Futures.message(failure));
+                }));
     }
 }

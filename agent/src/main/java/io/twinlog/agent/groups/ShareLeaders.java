@@ -52,7 +52,8 @@ final class ShareLeaders {
         for (PartitionId id : partitions) {
             var partition = topics.getPartition(LinkView.kafkaId(id.topic()), id.index());
             if (partition != null && partition.leader >= 0) {
-                byLeader.computeIfAbsent(partition.leader, leader -> new ArrayList<>()).add(id);
+                byLeader.computeIfAbsent(partition.leader, leader -> new ArrayList<>())
+                        .add(id);
             }
         }
         List<CompletableFuture<Found>> answers = new ArrayList<>();
@@ -67,7 +68,10 @@ final class ShareLeaders {
     /** Makes this broker read the group's state anew. */
     void forget(String group) {
         SharePartitionCache cache = cache();
-        cache.cachedSharePartitionKeys().stream().filter(key -> key.groupId().equals(group)).toList().forEach(cache::remove);
+        cache.cachedSharePartitionKeys().stream()
+                .filter(key -> key.groupId().equals(group))
+                .toList()
+                .forEach(cache::remove);
     }
 
     private SharePartitionCache cache() {
@@ -80,7 +84,8 @@ final class ShareLeaders {
         for (PartitionId id : call.partitions()) {
             SharePartition partition =
                     cache.get(SharePartitionKey.getInstance(call.group(), LinkView.kafkaId(id.topic()), id.index()));
-            if (partition != null && run(() -> STATE.invoke(partition)).toString().equals("ACTIVE")) {
+            if (partition != null
+                    && run(() -> STATE.invoke(partition)).toString().equals("ACTIVE")) {
                 starts.add(new Start(id, (Long) run(() -> START.invoke(partition))));
             }
         }

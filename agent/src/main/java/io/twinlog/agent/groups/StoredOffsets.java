@@ -50,7 +50,10 @@ final class StoredOffsets {
             if (limit instanceof CommitLimit.Pending) {
                 throw new NoAnswer(slot + " has not been cut yet");
             }
-            return limit instanceof CommitLimit.At at && commit.offset() > at.end().offset() ? commit.loweredTo(at.end()) : commit;
+            return limit instanceof CommitLimit.At at
+                            && commit.offset() > at.end().offset()
+                    ? commit.loweredTo(at.end())
+                    : commit;
         });
         return offsets;
     }
@@ -70,7 +73,8 @@ final class StoredOffsets {
                         && partition.committedOffset() > at.end().offset()) {
                     partition
                             .setCommittedOffset(at.end().offset())
-                            .setCommittedLeaderEpoch(at.end().leaderEpoch()).setMetadata("");
+                            .setCommittedLeaderEpoch(at.end().leaderEpoch())
+                            .setMetadata("");
                 }
             }
         }

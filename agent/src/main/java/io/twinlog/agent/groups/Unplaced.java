@@ -39,8 +39,11 @@ final class Unplaced {
         reviewedNanos = System.nanoTime();
         Set<Held> now = new HashSet<>();
         ledger.copy(ledger.names()).forEach((name, group) -> {
-            for (Slot slot : Memberships.read(group.membership(), coordinator.topics()).assigned()) {
-                if (link.coversGroup(name) && link.coversTopic(slot.topic()) && !group.offsets().containsKey(slot)) {
+            for (Slot slot :
+                    Memberships.read(group.membership(), coordinator.topics()).assigned()) {
+                if (link.coversGroup(name)
+                        && link.coversTopic(slot.topic())
+                        && !group.offsets().containsKey(slot)) {
                     now.add(new Held(name, slot));
                 }
             }

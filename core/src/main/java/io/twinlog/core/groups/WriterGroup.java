@@ -50,7 +50,8 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
             Commit commit = entry.getValue();
             PartitionId partition = partitions.find(entry.getKey(), commit.topicId());
             Position end = partition == null ? null : cuts.positions().get(partition);
-            if (!own.test(entry.getKey()) || (partition != null && cuts.pending().contains(partition))) {
+            if (!own.test(entry.getKey())
+                    || (partition != null && cuts.pending().contains(partition))) {
                 kept.put(entry.getKey(), commit);
             } else if (end == null) {
                 readLost |= commit.offset() > 0;
@@ -69,7 +70,8 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
 
     /** Whatever its {@code auto.offset.reset}, a member stood at 0 there. With no offset it would skip to the end. */
     private void startEmptyPartitions(Cuts cuts, Partitions partitions, Members members, Map<Slot, Commit> kept) {
-        long latestMs = offsets.values().stream().mapToLong(Commit::timestampMs).max().orElseThrow();
+        long latestMs =
+                offsets.values().stream().mapToLong(Commit::timestampMs).max().orElseThrow();
         for (Slot slot : members.assigned()) {
             PartitionId partition = partitions.find(slot, Commit.NO_TOPIC_ID);
             Position end = partition == null ? null : cuts.positions().get(partition);

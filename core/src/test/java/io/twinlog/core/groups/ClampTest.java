@@ -30,7 +30,10 @@ class ClampTest {
         var group = new WriterGroup<String>(
                 Map.of(new Slot(topic, partition.index()), commit(offset, EPOCH + 4)), false, List.of());
         return group.cut(
-                CUTS, slot -> slot.topic().equals("linked"), (slot, id) -> new PartitionId(TOPIC, slot.partition()), NOBODY);
+                CUTS,
+                slot -> slot.topic().equals("linked"),
+                (slot, id) -> new PartitionId(TOPIC, slot.partition()),
+                NOBODY);
     }
 
     @Test
@@ -80,7 +83,8 @@ class ClampTest {
         Commit ahead = new Commit(new Position(901, EPOCH), "next 499 done", 0, -1, Commit.NO_TOPIC_ID);
 
         assertThat(cut(CUTS, false, NOBODY, ahead).kept().offsets().values()).containsExactly(commit(900, EPOCH));
-        assertThat(cut(LOSSLESS, false, NOBODY, ahead).kept().offsets().values()).containsExactly(ahead);
+        assertThat(cut(LOSSLESS, false, NOBODY, ahead).kept().offsets().values())
+                .containsExactly(ahead);
     }
 
     @Test
@@ -94,7 +98,8 @@ class ClampTest {
     void aFailoverKeepsMembersThatHaveNoOffsetsUnlessTheyAreStaticOrUseTransactions() {
         assertThat(cut(CUTS, false, NOBODY).keepsMembers()).isTrue();
         assertThat(cut(CUTS, true, NOBODY).keepsMembers()).isFalse();
-        assertThat(cut(CUTS, false, new WriterGroup.Members(Set.of(), true)).keepsMembers()).isFalse();
+        assertThat(cut(CUTS, false, new WriterGroup.Members(Set.of(), true)).keepsMembers())
+                .isFalse();
     }
 
     @Test
@@ -104,12 +109,16 @@ class ClampTest {
         Cuts cuts = new Cuts(
                 5, true, new Positions(Map.of(CUT, END, PENDING, new Position(0, -1), NEVER_ARRIVED, END)), Set.of());
 
-        var kept = cut(cuts, false, new WriterGroup.Members(Set.of(empty, written), false), commit(5, EPOCH)).kept();
+        var kept = cut(cuts, false, new WriterGroup.Members(Set.of(empty, written), false), commit(5, EPOCH))
+                .kept();
 
-        assertThat(kept.offsets()).doesNotContainKey(written).hasEntrySatisfying(empty, start -> assertThat(start.offset()).isZero());
+        assertThat(kept.offsets())
+                .doesNotContainKey(written)
+                .hasEntrySatisfying(empty, start -> assertThat(start.offset()).isZero());
     }
 
-    private static WriterGroup.Cut<String> cut(Cuts cuts, boolean transactional, WriterGroup.Members members, Commit... commits) {
+    private static WriterGroup.Cut<String> cut(
+            Cuts cuts, boolean transactional, WriterGroup.Members members, Commit... commits) {
         Map<Slot, Commit> offsets = new HashMap<>();
         List.of(commits).forEach(commit -> offsets.put(new Slot("linked", offsets.size()), commit));
         return new WriterGroup<>(offsets, transactional, List.of("member"))
