@@ -10,12 +10,14 @@ import io.twinlog.core.link.Shadow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.server.common.TransactionVersion;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -49,19 +51,43 @@ final class Coordinator {
         return now != null && now.spec().id().equals(link.id()) ? now : null;
     }
 
-    /** Waits for an operation. Its records may be split over batches, but stay in order. */
-    <T> T run(Operation<T> operation) {
-        return Futures.await(submit(false, operation));
+    /** All of this cluster's links, since a group's offsets cross on the topics of any. */
+    List<LinkSpec> links() {
+        return broker.links().stream().map(Link::spec).toList();
     }
 
-    <T> CompletableFuture<T> submit(boolean atomic, Operation<T> operation) {
+    TopicsImage topics() {
+        return broker.view().image().topics();
+    }
+
+    /** Sees what is written, replicated or not. */
+    <T> T read(Function<Shard, T> question) {
+        return Futures.await(CoordinatorInternals.runtime(broker)
+                .scheduleReadOperation("twinlog", partition, (loaded, committed) -> question.apply(shard(loaded))));
+    }
+
+    private Shard shard(GroupCoordinatorShard loaded) {
+        LinkView view = broker.view();
+        Link now = link(view);
+        if (now == null) {
+            throw new NoAnswer("link " + link.name() + " was deleted");
+        }
+        return new Shard(loaded, view, now);
+    }
+
+    /** Waits for an operation. Its records may be split over batches, but stay in order. */
+    <T> T run(Operation<T> operation) {
+        return Futures.await(submit(operation));
+    }
+
+    <T> CompletableFuture<T> submit(Operation<T> operation) {
         return CoordinatorInternals.runtime(broker)
-                .scheduleWriteOperation("twinlog", partition, loaded -> apply(loaded, atomic, operation));
+                .scheduleWriteOperation("twinlog", partition, loaded -> apply(loaded, operation));
     }
 
     <T> CompletableFuture<T> submitInTransaction(long producerId, short producerEpoch, Operation<T> operation) {
         return CoordinatorInternals.writeInTransaction(
-                broker, log(), producerId, producerEpoch, loaded -> apply(loaded, true, operation));
+                broker, log(), producerId, producerEpoch, loaded -> apply(loaded, operation));
     }
 
     /** Writes an abort marker under the epochs that the log already has for the producer. */
@@ -81,14 +107,8 @@ final class Coordinator {
         return broker.server().replicaManager().localLogOrException(partition);
     }
 
-    private <T> CoordinatorResult<T, CoordinatorRecord> apply(
-            GroupCoordinatorShard loaded, boolean atomic, Operation<T> operation) {
-        LinkView view = broker.view();
-        Link now = link(view);
-        if (now == null) {
-            throw new NoAnswer("link " + link.name() + " was deleted");
-        }
-        Shard shard = new Shard(loaded, view, now);
+    private <T> CoordinatorResult<T, CoordinatorRecord> apply(GroupCoordinatorShard loaded, Operation<T> operation) {
+        Shard shard = shard(loaded);
         List<CoordinatorRecord> records = new ArrayList<>();
         T result = operation.run(shard, records);
         // Kafka misses a high watermark that moves just as a load ends. Until the next write, it then serves old
@@ -98,6 +118,6 @@ final class Coordinator {
         }
         CompletableFuture<Void> replicated = new CompletableFuture<>();
         replicated.thenRun(() -> proven = loaded);
-        return new CoordinatorResult<>(records, result, replicated, true, atomic);
+        return new CoordinatorResult<>(records, result, replicated, true, false);
     }
 }

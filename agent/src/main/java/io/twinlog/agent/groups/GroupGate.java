@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.requests.SyncGroupResponse;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -71,6 +72,22 @@ final class GroupGate {
         }
     }
 
+    void join(GroupCoordinatorShard coordinator, String name) {
+        member(coordinator, name, null);
+        Shard shard = shard(coordinator, name);
+        if (shard != null) {
+            Regrouping.joining(shard, name);
+        }
+    }
+
+    void shareMember(GroupCoordinatorShard coordinator, String name, boolean joins) {
+        Shard shard = shard(coordinator, name);
+        if (shard != null && shard.link().phase().writerSide() && ShareGroups.awaitsOffsets(shard, name)) {
+            throw flipping(shard);
+        }
+        member(coordinator, name, joins ? null : Group.GroupType.SHARE);
+    }
+
     void beforeFetch(GroupCoordinatorShard coordinator, String group) {
         served(coordinator, group);
     }
@@ -95,17 +112,19 @@ final class GroupGate {
         if (request.byMember() && shard.group(request.group()) == null) {
             throw notCarriedOver();
         }
-        if (request.entries().stream().noneMatch(entry -> shard.covers(entry.slot()))) {
+        if (!shard.link().phase().writerSide()) {
+            if (request.entries().stream().anyMatch(entry -> shard.covers(entry.slot()))) {
+                commitOnStandby(shard, request, admission);
+            }
             return;
         }
-        if (!shard.link().phase().writerSide()) {
-            commitOnStandby(shard, request, admission);
+        if (request.entries().stream().noneMatch(entry -> shard.carries(entry.slot()))) {
             return;
         }
         requireWriter(shard, admission);
         Cuts cuts = shard.cuts();
         if (cuts != null) {
-            staleCommits.clamp(shard, cuts, client, request);
+            staleCommits.judge(shard, cuts, ((RequestContext) client).connectionId, request);
         }
     }
 
@@ -128,9 +147,8 @@ final class GroupGate {
     }
 
     private boolean isKept(GroupCoordinatorShard coordinator, String group) {
-        if (GroupMark.isReserved(group)) {
-            return broker.links().stream()
-                    .anyMatch(link -> GroupMark.group(link.spec()).equals(group));
+        if (Leftovers.isReserved(group)) {
+            return Leftovers.isInUse(broker.view(), group);
         }
         Shard shard = shard(coordinator, group);
         return shard != null && (shard.access() == GroupAccess.OPEN ? failedOverLately(shard) : shard.isCopy(group));
@@ -182,7 +200,7 @@ final class GroupGate {
     }
 
     private @Nullable Shard shard(GroupCoordinatorShard coordinator, String group) {
-        if (GroupMark.isReserved(group)) {
+        if (Leftovers.isReserved(group)) {
             throw new InvalidGroupIdException("This group ID is Twinlog's own; choose another.");
         }
         LinkView view = broker.view();
