@@ -45,7 +45,8 @@ public record Inheritance(Map<String, String> defaults, Map<String, Set<UUID>> c
 
     private Set<String> keysOf(TopicSpec topic) {
         return defaults.keySet().stream()
-                .filter(key -> Objects.equals(defaults.get(key), topic.settings().get(key)))
+                .filter(key ->
+                        Objects.equals(defaults.get(key), topic.settings().get(key)))
                 .filter(key -> !chosen.getOrDefault(key, Set.of()).contains(topic.id()))
                 .collect(Collectors.toSet());
     }
