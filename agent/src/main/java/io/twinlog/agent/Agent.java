@@ -1,5 +1,6 @@
 package io.twinlog.agent;
 
+import io.twinlog.core.report.KafkaFit;
 import io.twinlog.agent.hook.Weaver;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -13,11 +14,24 @@ public final class Agent {
     private Agent() {}
 
     public static void premain(@Nullable String settingsFile, Instrumentation instrumentation) {
+        if (KafkaFit.ASK.equals(settingsFile)) {
+            check(instrumentation);
+        }
         try {
             Weaver.install(instrumentation);
             settings = NodeSettings.of(settingsFile);
         } catch (RuntimeException | LinkageError e) {
             throw halt(e);
+        }
+    }
+
+    private static void check(Instrumentation instrumentation) {
+        try {
+            System.out.println(Weaver.check(instrumentation));
+            Runtime.getRuntime().halt(0);
+        } catch (RuntimeException | LinkageError e) {
+            System.out.println(Futures.message(e));
+            Runtime.getRuntime().halt(1);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.store.Json;
+import io.twinlog.core.report.KafkaFit;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.Installation;
 import java.io.File;
@@ -8,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -31,18 +32,29 @@ final class CheckKafkaCommand extends BaseCommand {
             Process check = new ProcessBuilder(
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
+                            "-javaagent:" + Installation.find().agentJar() + "=" + KafkaFit.ASK,
                             "-cp",
-                            Installation.find().agentJar() + File.pathSeparator + jars + File.separator + "*",
-                            "io.twinlog.agent.hook.Weaver")
+                            jars + File.separator + "*",
+                            "-version")
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
             String verdict = new String(check.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
             if (check.waitFor() != 0) {
                 throw new Refusal(verdict);
             }
-            output.result(Map.of("kafka_version", verdict), () -> "The agent fits Kafka " + verdict + ".");
+            // Kafka's logging may have printed before it.
+            KafkaFit fit = Json.read(verdict.substring(verdict.lastIndexOf('\n') + 1), KafkaFit.class);
+            output.result(fit, () -> describe(fit));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static String describe(KafkaFit fit) {
+        String fits = "The agent fits Kafka " + fit.kafkaVersion() + ".";
+        return fit.changedMethods().isEmpty()
+                ? fits
+                : fits + " These hooked methods have other code than in the release that Twinlog was tested on:\n  "
+                        + String.join("\n  ", fit.changedMethods());
     }
 }

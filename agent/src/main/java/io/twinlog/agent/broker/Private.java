@@ -6,7 +6,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 
-/** Reaches Kafka's private members. Look them up as the node starts, so that one that is missing stops it there. */
+/** Reaches Kafka's private members. Keep each in a static field: a node initializes all such classes at its start. */
 public final class Private {
     public interface Reflection<T> {
         T run() throws ReflectiveOperationException;
@@ -30,6 +30,10 @@ public final class Private {
         T member = run(lookUp);
         member.setAccessible(true);
         return member;
+    }
+
+    public static <T> T get(Field field, Object owner, Class<T> type) {
+        return type.cast(run(() -> field.get(owner)));
     }
 
     /** What an invoked method throws comes out as it is. */

@@ -27,11 +27,13 @@ final class KafkaRelease implements ClassFileLocator {
     private final Map<String, String> renames = new HashMap<>();
 
     private final Properties differences;
+    private final Properties recorded;
     private final @Nullable Bridge bridge;
 
-    private KafkaRelease(String version, Properties differences) {
+    private KafkaRelease(String version, String line) {
         this.version = version;
-        this.differences = differences;
+        differences = resource("io/twinlog/agent/hook/kafka-" + line + ".properties");
+        recorded = resource("io/twinlog/agent/hook/hooks-" + line + ".properties");
         differences.stringPropertyNames().stream()
                 .filter(key -> key.startsWith("org."))
                 .forEach(now -> renames.put(
@@ -48,6 +50,18 @@ final class KafkaRelease implements ClassFileLocator {
         return Integer.parseInt(differences.getProperty(hook + ".arguments", String.valueOf(hook.arguments)));
     }
 
+    /** The method as it was when someone last read it. */
+    @Nullable
+    HookedMethod recorded(Hook hook) {
+        String text = recorded.getProperty(hook.name());
+        return text == null ? null : HookedMethod.parse(text);
+    }
+
+    /** False for a class that stands in for what another release lacks. */
+    boolean uses(String type) {
+        return !type.startsWith("io.twinlog.agent.older.") || type.equals(differences.getProperty("bridge"));
+    }
+
     String adviceOf(Hook hook) {
         return differences.getProperty(hook + ".advice", hook.advice);
     }
@@ -57,8 +71,7 @@ final class KafkaRelease implements ClassFileLocator {
         if (version == null) {
             throw new Refusal("Kafka is not on the class path; load the agent into a Kafka broker or controller.");
         }
-        String line = lineOf(version);
-        return new KafkaRelease(version, resource("io/twinlog/agent/hook/kafka-" + line + ".properties"));
+        return new KafkaRelease(version, lineOf(version));
     }
 
     static String lineOf(String version) {

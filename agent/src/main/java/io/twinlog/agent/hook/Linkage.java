@@ -1,5 +1,8 @@
 package io.twinlog.agent.hook;
 
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds every Kafka class, method and field that the agent uses and this Kafka lacks, without loading any. The JVM
- * would find out only at first use, which may be in a failover.
+ * would find out only at first use, which may be in a failover. The same goes for the members that it reflects on.
  */
 final class Linkage {
     private static final int API = OpenedClassReader.ASM_API;
@@ -35,11 +38,14 @@ final class Linkage {
     private final Map<String, Optional<Set<String>>> members = new HashMap<>();
     private final Set<String> missing = new TreeSet<>();
 
+    /** The agent's classes that keep reflected members. */
+    private final Set<String> reflecting = new TreeSet<>();
+
     private Linkage(ClassFileLocator files) {
         this.files = files;
     }
 
-    static Set<String> missingIn(ClassFileLocator files) {
+    static Linkage with(ClassFileLocator files) {
         Linkage linkage = new Linkage(files);
         try (JarFile jar = new JarFile(Path.of(Linkage.class
                         .getProtectionDomain()
@@ -56,7 +62,28 @@ final class Linkage {
         } catch (IOException | URISyntaxException e) {
             throw new IllegalStateException(e);
         }
-        return linkage.missing;
+        return linkage;
+    }
+
+    Set<String> missing() {
+        return missing;
+    }
+
+    /** Looks up every reflected member, which each class does as it is initialized, and returns what failed. */
+    List<String> unresolved(Predicate<String> used) {
+        List<String> failures = new ArrayList<>();
+        for (String type : reflecting.stream().filter(used).toList()) {
+            try {
+                Class.forName(type, true, ClassLoader.getSystemClassLoader());
+            } catch (ClassNotFoundException | LinkageError e) {
+                Throwable cause = e;
+                while (cause.getCause() != null) {
+                    cause = cause.getCause();
+                }
+                failures.add("a member that " + type + " needs (" + cause + ")");
+            }
+        }
+        return failures;
     }
 
     private void scan(String name) {
@@ -91,6 +118,16 @@ final class Linkage {
                 .orElseThrow()
                 .accept(
                         new ClassVisitor(API) {
+                            @Override
+                            public @Nullable FieldVisitor visitField(
+                                    int access, String field, String descriptor, String signature, Object value) {
+                                if ((access & Opcodes.ACC_STATIC) != 0
+                                        && descriptor.matches("Ljava/lang/(reflect|invoke)/.*")) {
+                                    reflecting.add(name.replace('/', '.'));
+                                }
+                                return null;
+                            }
+
                             @Override
                             public MethodVisitor visitMethod(
                                     int access, String method, String descriptor, String signature, String[] thrown) {

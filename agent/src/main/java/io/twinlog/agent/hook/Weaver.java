@@ -1,10 +1,19 @@
 package io.twinlog.agent.hook;
 
+import static net.bytebuddy.matcher.ElementMatchers.hasDescriptor;
 import static net.bytebuddy.matcher.ElementMatchers.hasMethodName;
 import static net.bytebuddy.matcher.ElementMatchers.isBridge;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
+import io.twinlog.core.report.KafkaFit;
+import io.twinlog.core.store.Json;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.ArrayList;
 import io.twinlog.agent.Agent;
 import io.twinlog.core.Refusal;
 import java.lang.instrument.ClassFileTransformer;
@@ -41,40 +50,64 @@ public final class Weaver implements ClassFileTransformer {
     }
 
     public static void install(Instrumentation instrumentation) {
+        new Weaver().install(instrumentation, misfit -> {});
+    }
+
+    /**
+     * Checks the Kafka on the class path as a node does, without running it. All that does not fit goes to standard error.
+     *
+     * @return as JSON
+     */
+    public static String check(Instrumentation instrumentation) {
         Weaver weaver = new Weaver();
-        weaver.checkFit();
-        instrumentation.addTransformer(weaver);
+        weaver.install(instrumentation, System.err::println);
+        weaver.hooks.keySet().forEach(target -> weaver.weave(target, weaver.bytesOf(target)));
+        List<String> changed = new ArrayList<>();
+        Map<String, String> methods = new TreeMap<>();
+        for (Hook hook : Hook.values()) {
+            HookedMethod found = HookedMethod.of(weaver.candidates(hook).get(0), weaver.bytesOf(weaver.target(hook)));
+            methods.put(hook.name(), found.text());
+            if (!found.equals(weaver.files.recorded(hook))) {
+                changed.add(hook.target + "." + hook.method);
+            }
+        }
+        return Json.write(new KafkaFit(
+                weaver.files.version(), changed.stream().distinct().sorted().toList(), methods));
+    }
+
+    private void install(Instrumentation instrumentation, Consumer<String> listMisfit) {
+        Linkage linkage = Linkage.with(files);
+        List<String> misfits = new ArrayList<>();
+        Stream.of(Hook.values())
+                .filter(hook -> candidates(hook).size() != 1)
+                .forEach(hook -> misfits.add("the hook on " + hook.target + "." + hook.method));
+        misfits.addAll(linkage.missing());
+        refuse(misfits, listMisfit);
+        instrumentation.addTransformer(this);
         for (Class<?> loaded : instrumentation.getAllLoadedClasses()) {
-            if (weaver.hooks.containsKey(loaded.getName().replace('.', '/'))) {
+            if (hooks.containsKey(loaded.getName().replace('.', '/'))) {
                 throw new Refusal(loaded.getName()
                         + " was loaded before the agent; put Twinlog's -javaagent first, and only once.");
             }
         }
-    }
-
-    /** Checks the Kafka on the class path without running it, and lists all that does not fit. */
-    public static void main(String[] arguments) {
-        try {
-            Weaver weaver = new Weaver();
-            weaver.misfits().forEach(System.err::println);
-            weaver.checkFit();
-            for (String target : weaver.hooks.keySet()) {
-                weaver.weave(
-                        target, weaver.files.locate(target.replace('/', '.')).resolve());
-            }
-            System.out.println(weaver.files.version());
-        } catch (RuntimeException | java.io.IOException e) {
-            System.out.println(e.getMessage());
-            System.exit(1);
-        }
+        // Only now, since it loads Kafka's classes.
+        refuse(linkage.unresolved(files::uses), listMisfit);
     }
 
     private String target(Hook hook) {
         return files.nameOf(hook.target.replace('.', '/'));
     }
 
-    private void checkFit() {
-        List<String> misfits = misfits();
+    private byte[] bytesOf(String target) {
+        try {
+            return files.locate(target.replace('/', '.')).resolve();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void refuse(List<String> misfits, Consumer<String> listMisfit) {
+        misfits.forEach(listMisfit);
         if (!misfits.isEmpty()) {
             throw new Refusal("Kafka " + files.version() + " differs from what this Twinlog release expects in "
                     + misfits.size() + " places, first " + misfits.get(0)
@@ -82,27 +115,18 @@ public final class Weaver implements ClassFileTransformer {
         }
     }
 
-    private List<String> misfits() {
-        List<String> misfits = new java.util.ArrayList<>();
-        for (Hook hook : Hook.values()) {
-            TypePool.Resolution target = types.describe(target(hook).replace('/', '.'));
-            if (!target.isResolved()
-                    || target.resolve()
-                                    .getDeclaredMethods()
-                                    .filter(method(hook))
-                                    .size()
-                            != 1) {
-                misfits.add("the hook on " + hook.target + "." + hook.method);
-            }
-        }
-        misfits.addAll(Linkage.missingIn(files));
-        return misfits;
+    private List<MethodDescription.InDefinedShape> candidates(Hook hook) {
+        TypePool.Resolution target = types.describe(target(hook).replace('/', '.'));
+        return target.isResolved() ? target.resolve().getDeclaredMethods().filter(method(hook)) : List.of();
     }
 
+    /** A new hook has no recorded signature until the records are made again, which a test demands. */
     private ElementMatcher.Junction<MethodDescription> method(Hook hook) {
-        return hasMethodName(hook.method)
+        HookedMethod recorded = files.recorded(hook);
+        ElementMatcher.Junction<MethodDescription> named = hasMethodName(hook.method)
                 .and(takesArguments(files.argumentsOf(hook)))
                 .and(not(isBridge()));
+        return recorded == null ? named : named.and(hasDescriptor(recorded.descriptor()));
     }
 
     @Override

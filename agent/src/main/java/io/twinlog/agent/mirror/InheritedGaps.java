@@ -64,6 +64,7 @@ final class InheritedGaps {
 
     /** Whether a later leader's answer shows that it lost records which a half-made copy relies on and has yet to get. */
     boolean isOrphaned(UnifiedLog log, Records records, long highWatermark, int leaderEpoch) {
+        forgetIfEmpty(log);
         for (Position bound : bounds(log)) {
             long next = log.logEndOffset();
             if (next >= bound.offset() || leaderEpoch <= bound.leaderEpoch()) {

@@ -4,12 +4,13 @@ import static io.twinlog.agent.broker.Private.field;
 import static io.twinlog.agent.broker.Private.method;
 import static io.twinlog.agent.broker.Private.run;
 
+import kafka.server.BrokerServer;
+import java.lang.reflect.ParameterizedType;
 import io.twinlog.agent.broker.Broker;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import kafka.cluster.Partition;
@@ -31,13 +32,16 @@ final class Internals {
     private static final Method RAISE = method(Partition.class, "maybeIncrementLeaderHW", UnifiedLog.class, long.class);
     private static final Method ASSIGN = method(LeaderEpochFileCache.class, "assign", EpochEntry.class);
     private static final Method WRITE = method(LeaderEpochFileCache.class, "writeIfDirExists");
+    private static final Method LOG_MANAGER = method(BrokerServer.class, "logManager");
+    private static final Method CLEANER = method(LOG_MANAGER.getReturnType(), "cleaner");
+    private static final Class<?> ABORT = (Class<?>) ((ParameterizedType)
+                    method(UnifiedLog.class, "collectAbortedTransactions", long.class, long.class).getGenericReturnType())
+            .getActualTypeArguments()[0];
+    private static final Method FIRST_OFFSET = method(ABORT, "firstOffset");
+    private static final Method LAST_OFFSET = method(ABORT, "lastOffset");
+    private static final Method PRODUCER_ID = method(ABORT, "producerId");
 
     private Internals() {}
-
-    /** Looks every member up, so that a missing one stops the node at its start. */
-    static void check() {
-        Objects.requireNonNull(LOCK);
-    }
 
     static ReadWriteLock lock(Partition partition) {
         return (ReadWriteLock) run(() -> LOCK.get(partition));
@@ -70,8 +74,8 @@ final class Internals {
 
     /** Where the last finished cleaning of each local log ended. */
     static Map<TopicPartition, Long> cleanerCheckpoints(Broker broker) {
-        Object logs = run(() -> get(broker.server(), "logManager"));
-        LogCleaner cleaner = (LogCleaner) run(() -> get(logs, "cleaner"));
+        Object logs = run(() -> LOG_MANAGER.invoke(broker.server()));
+        LogCleaner cleaner = (LogCleaner) run(() -> CLEANER.invoke(logs));
         return cleaner == null ? Map.of() : cleaner.cleanerManager().allCleanerCheckpoints();
     }
 
@@ -80,16 +84,12 @@ final class Internals {
         Map<Long, Long> firstOffsets = new TreeMap<>();
         List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());
         for (Object transaction : aborted) {
-            long first = (Long) run(() -> get(transaction, "firstOffset"));
+            long first = (Long) run(() -> FIRST_OFFSET.invoke(transaction));
             // Kafka lists the aborts of the whole segment, also those that ended before the offset.
-            if (first < offset && (Long) run(() -> get(transaction, "lastOffset")) >= offset) {
-                firstOffsets.put((Long) run(() -> get(transaction, "producerId")), first);
+            if (first < offset && (Long) run(() -> LAST_OFFSET.invoke(transaction)) >= offset) {
+                firstOffsets.put((Long) run(() -> PRODUCER_ID.invoke(transaction)), first);
             }
         }
         return firstOffsets;
-    }
-
-    private static Object get(Object target, String accessor) throws ReflectiveOperationException {
-        return target.getClass().getMethod(accessor).invoke(target);
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import java.lang.reflect.Field;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
@@ -28,13 +29,14 @@ import scala.util.Either;
 
 /** What this broker's transaction coordinator holds. */
 final class Coordinator {
+    private static final Field STATE_LOCK = Private.field(TransactionStateManager.class, "stateLock");
+
     private final TransactionStateManager manager;
     private final ReentrantReadWriteLock stateLock;
 
     Coordinator(Broker broker) {
         manager = broker.server().transactionCoordinator().transactionManager();
-        stateLock = (ReentrantReadWriteLock) Private.run(
-                () -> Private.field(TransactionStateManager.class, "stateLock").get(manager));
+        stateLock = Private.get(STATE_LOCK, manager, ReentrantReadWriteLock.class);
     }
 
     /** Kafka resumes the transactions that it finds decided while it still has the lock under which it loaded them. */

@@ -1,5 +1,6 @@
 package org.apache.kafka.controller;
 
+import java.lang.reflect.Field;
 import io.twinlog.agent.broker.Private;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -29,6 +30,13 @@ public final class TwinlogPermissions {
             .findFirst()
             .orElseThrow();
 
+    private static final Field ACL_CONTROL_MANAGER = Private.field(QuorumController.class, "aclControlManager");
+    private static final Field SCRAM_CONTROL_MANAGER = Private.field(QuorumController.class, "scramControlManager");
+    private static final Field CLIENT_QUOTA_CONTROL_MANAGER = Private.field(QuorumController.class, "clientQuotaControlManager");
+    private static final Field FEATURE_CONTROL = Private.field(QuorumController.class, "featureControl");
+    private static final Field CONFIG_DATA = Private.field(ConfigurationControlManager.class, "configData");
+    private static final Field STATIC_CONFIG = Private.field(ConfigurationControlManager.class, "staticConfig");
+
     private final AclControlManager acls;
     private final ScramControlManager credentials;
     private final ClientQuotaControlManager quotas;
@@ -37,16 +45,12 @@ public final class TwinlogPermissions {
     private final Map<?, ?> nodeSettings;
 
     public TwinlogPermissions(QuorumController controller) {
-        acls = field(controller, "aclControlManager", AclControlManager.class);
-        credentials = field(controller, "scramControlManager", ScramControlManager.class);
-        quotas = field(controller, "clientQuotaControlManager", ClientQuotaControlManager.class);
-        features = field(controller, "featureControl", FeatureControlManager.class);
-        settings = field(controller.configurationControl(), "configData", Map.class);
-        nodeSettings = field(controller.configurationControl(), "staticConfig", Map.class);
-    }
-
-    private static <T> T field(Object owner, String name, Class<T> type) {
-        return type.cast(Private.run(() -> Private.field(owner.getClass(), name).get(owner)));
+        acls = Private.get(ACL_CONTROL_MANAGER, controller, AclControlManager.class);
+        credentials = Private.get(SCRAM_CONTROL_MANAGER, controller, ScramControlManager.class);
+        quotas = Private.get(CLIENT_QUOTA_CONTROL_MANAGER, controller, ClientQuotaControlManager.class);
+        features = Private.get(FEATURE_CONTROL, controller, FeatureControlManager.class);
+        settings = Private.get(CONFIG_DATA, controller.configurationControl(), Map.class);
+        nodeSettings = Private.get(STATIC_CONFIG, controller.configurationControl(), Map.class);
     }
 
     /** Lets a function add to the records that one of Kafka's operations plans, or refuse them. For any thread. */

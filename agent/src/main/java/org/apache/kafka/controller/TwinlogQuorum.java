@@ -1,5 +1,6 @@
 package org.apache.kafka.controller;
 
+import java.lang.reflect.Field;
 import io.twinlog.agent.broker.Private;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,10 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
  * decides nothing. All but {@link #write} must be called on the controller's thread, and see uncommitted records too.
  */
 public final class TwinlogQuorum {
+    private static final Field FEATURE_CONTROL = Private.field(QuorumController.class, "featureControl");
+    private static final Field PRODUCER_ID_CONTROL_MANAGER = Private.field(QuorumController.class, "producerIdControlManager");
+    private static final Field RAFT_CLIENT = Private.field(QuorumController.class, "raftClient");
+
     private final QuorumController controller;
     private final FeatureControlManager features;
     private final ProducerIdControlManager producerIds;
@@ -45,14 +50,9 @@ public final class TwinlogQuorum {
 
     public TwinlogQuorum(QuorumController controller) {
         this.controller = controller;
-        this.features = field("featureControl", FeatureControlManager.class);
-        this.producerIds = field("producerIdControlManager", ProducerIdControlManager.class);
-        this.raft = field("raftClient", RaftClient.class);
-    }
-
-    private <T> T field(String name, Class<T> type) {
-        return type.cast(
-                Private.run(() -> Private.field(QuorumController.class, name).get(controller)));
+        this.features = Private.get(FEATURE_CONTROL, controller, FeatureControlManager.class);
+        this.producerIds = Private.get(PRODUCER_ID_CONTROL_MANAGER, controller, ProducerIdControlManager.class);
+        this.raft = Private.get(RAFT_CLIENT, controller, RaftClient.class);
     }
 
     public Controller controller() {

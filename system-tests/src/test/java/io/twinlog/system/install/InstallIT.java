@@ -113,6 +113,11 @@ class InstallIT {
         Installation release = Installation.find();
         assertThat(check(release, KAFKA_4_3).json().path("kafka_version").asText())
                 .isEqualTo("4.3.2");
+        for (Path kafka : List.of(KAFKA_4_3, release.kafkaLibs())) {
+            assertThat(check(release, kafka).json().get("changed_methods"))
+                    .as("methods to read, before system-tests/by-hand/record-hooks")
+                    .isEmpty();
+        }
         assertThat(check(release, dir).stderr()).contains("Kafka is not on the class path");
     }
 

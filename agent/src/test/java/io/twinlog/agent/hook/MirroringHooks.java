@@ -1,0 +1,21 @@
+package io.twinlog.agent.hook;
+
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Weaves the hooks that change what a log holds, for a test that loads Kafka by itself. */
+public final class MirroringHooks {
+    private MirroringHooks() {}
+
+    /** Takes a class's name, with slashes, and its bytes. */
+    public static BiFunction<String, byte[], byte[]> without(Set<String> left) {
+        Weaver weaver = new Weaver(Stream.of(Hook.values())
+                .filter(hook -> hook.advice.matches(".*\\.mirror\\.(Mirror|Abort).*") && !left.contains(hook.name()))
+                .toList());
+        return (name, bytes) -> {
+            byte[] woven = weaver.transform(null, name, null, null, bytes);
+            return woven == null ? bytes : woven;
+        };
+    }
+}

@@ -1,0 +1,63 @@
+package io.twinlog.agent.mirror;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.utils.Utils;
+
+/** Runs seeds of {@link SimSchedule} on one thread, and shrinks those that fail. */
+final class LogSimulation implements AutoCloseable {
+    /** Kafka syncs many small files, which costs nothing in memory. */
+    private static final Path MEMORY = Path.of("/dev/shm");
+
+    private final Path folder;
+    private final BiFunction<Long, BitSet, List<String>> schedule;
+
+    @SuppressWarnings("unchecked")
+    LogSimulation(SimWeakening weakening) throws IOException, ReflectiveOperationException {
+        folder = Files.isWritable(MEMORY)
+                ? Files.createTempDirectory(MEMORY, "twinlog-simulation")
+                : Files.createTempDirectory("twinlog-simulation");
+        ClassLoader loader = new SimLoader(weakening);
+        Thread.currentThread().setContextClassLoader(loader);
+        schedule = (BiFunction<Long, BitSet, List<String>>) loader.loadClass(SimSchedule.class.getName())
+                .getConstructor(Path.class)
+                .newInstance(folder);
+    }
+
+    /** The broken promise's name, a colon and what was seen. */
+    Optional<String> run(long seed) {
+        return schedule.apply(seed, new BitSet()).stream().findFirst();
+    }
+
+    /** The story of the fewest steps that still break the same promise. */
+    List<String> shrink(long seed) {
+        String promise = promise(schedule.apply(seed, new BitSet()));
+        BitSet skipped = new BitSet();
+        for (int width : new int[] {32, 8, 4, 2, 1, 1, 1}) {
+            for (int from = SimSchedule.STEPS - width; from >= 0; from -= width) {
+                BitSet fewer = (BitSet) skipped.clone();
+                fewer.set(from, from + width);
+                if (!fewer.equals(skipped) && promise(schedule.apply(seed, fewer)).equals(promise)) {
+                    skipped = fewer;
+                }
+            }
+        }
+        return new ArrayList<>(schedule.apply(seed, skipped));
+    }
+
+    private static String promise(List<String> story) {
+        return story.isEmpty() ? "" : story.get(0).substring(0, story.get(0).indexOf(':'));
+    }
+
+    @Override
+    public void close() throws IOException {
+        Thread.currentThread().setContextClassLoader(getClass().getClassLoader());
+        Utils.delete(folder.toFile());
+    }
+}

@@ -1,0 +1,234 @@
+package io.twinlog.agent.mirror;
+
+import static io.twinlog.agent.broker.TestBroker.PARTITION;
+import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.Effects;
+import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import kafka.cluster.Partition;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpoints;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import scala.Option;
+
+/** One broker: the real {@link Mirror} on a {@link SimKafka}. Whatever it does runs inside {@link #run}. */
+final class SimBroker {
+    final int id;
+    final SimCluster cluster;
+    final SimKafka kafka;
+    /** What the mirror repeats on threads of their own. */
+    final List<Runnable> chores = new ArrayList<>();
+
+    boolean up;
+    /** Whether it may lack records that it had in the ISR. */
+    boolean lostRecords;
+
+    Partition partition;
+    Mirror mirror;
+    private Broker broker;
+    private SimFetcher fetcher;
+
+    SimBroker(int id, SimCluster cluster, SimKafka kafka) {
+        this.id = id;
+        this.cluster = cluster;
+        this.kafka = kafka;
+    }
+
+    interface Work {
+        void run() throws Exception;
+    }
+
+    /** The hooks find their broker in a static field. */
+    <T> T call(Callable<T> work) {
+        SimBroker outer = SimEdges.running;
+        enter(this);
+        try {
+            return work.call();
+        } catch (RuntimeException e) {
+            throw e;
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        } finally {
+            enter(outer);
+        }
+    }
+
+    void run(Work work) {
+        call(() -> {
+            work.run();
+            return this;
+        });
+    }
+
+    private static void enter(SimBroker broker) {
+        SimEdges.running = broker;
+        MirrorHooks.mirror = broker == null ? null : broker.mirror;
+    }
+
+    UnifiedLog log() {
+        return kafka.log();
+    }
+
+    void start(MetadataImage image) {
+        run(() -> {
+            chores.clear();
+            broker = TestBroker.around(kafka.config, kafka.replicas);
+            provideTheRest();
+            mirror = new Mirror(broker);
+            broker.provide(Mirror.class, mirror);
+            TestBroker.apply(broker, image);
+            mirror.start();
+            partition = kafka.open(cluster.world.topic);
+            up = true;
+        });
+    }
+
+    /** Every record that has arrived counts as covered by the recovery point. */
+    private void provideTheRest() {
+        broker.provide(LostTails.class, new LostTails(broker));
+        broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
+        broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
+            case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
+            default -> true;
+        }));
+        broker.provide(Effects.class, SimKafka.proxy(Effects.class, (method, all) -> Long.MAX_VALUE));
+        broker.provide(
+                History.class,
+                SimKafka.proxy(
+                        History.class,
+                        (method, all) ->
+                                method.equals("record") ? CompletableFuture.completedFuture(Done.DONE) : List.of()));
+        broker.provide(
+                Quarantine.class,
+                SimKafka.proxy(
+                        Quarantine.class,
+                        (method, arguments) -> switch (method) {
+                            case "save" -> save((long) arguments[2], (long) arguments[3]);
+                            case "mayHoldLostCommit" -> false;
+                            default -> List.of();
+                        }));
+    }
+
+    private Suffix save(long start, long end) {
+        cluster.world.promises.quarantined(this, start, end);
+        return new Suffix(PARTITION.topic(), PARTITION.partition(), start, end);
+    }
+
+    void crash(Optional<RandomGenerator> powerLoss) {
+        up = false;
+        fetcher = null;
+        lostRecords |= call(() -> kafka.crash(powerLoss));
+        mirror = null;
+    }
+
+    /** As Kafka's metadata publisher does. */
+    void apply(MetadataImage image, MetadataDelta delta) {
+        run(() -> {
+            var previous = broker.view();
+            TestBroker.apply(broker, image);
+            PartitionRegistration state = cluster.state();
+            OffsetCheckpoints watermark = (folder, name) -> Optional.of(kafka.checkpointedWatermark());
+            if (state.partitionEpoch > partition.getPartitionEpoch() || partition.log().isEmpty()) {
+                if (state.leader == id) {
+                    fetcher = null;
+                    partition.makeLeader(state, false, watermark, Option.apply(TOPIC_ID), Option.empty());
+                } else if (partition.makeFollower(state, false, watermark, Option.apply(TOPIC_ID), Option.empty())) {
+                    fetcher = state.hasLeader() ? new SimFetcher(this, cluster.leader(), state.leaderEpoch) : null;
+                }
+            }
+            mirror.afterMetadata(previous, broker.view(), delta);
+            TestBroker.set(broker, "applied", broker.view());
+        });
+    }
+
+    <R> R serve(Call<R> call) {
+        if (!up) {
+            throw new NoAnswer("broker " + id + " is down");
+        }
+        return call(() -> Futures.await(broker.calls().runOwn(call, new Caller("simulation", null))));
+    }
+
+    void follow() {
+        if (up && fetcher != null) {
+            run(fetcher::fetch);
+        }
+    }
+
+    /** A leader adds a follower to its ISR only as it serves that follower's fetch. */
+    boolean hasJustFetched() {
+        return fetcher != null && fetcher.wasServedAt(log().logEndOffset());
+    }
+
+    void doChore(int number) {
+        try {
+            run(chores.get(number % chores.size())::run);
+        } catch (NoAnswer | Refusal expected) {
+            // The broker's threads go on too.
+        }
+    }
+
+    /** One pass of the mirror's thread, which aligns what is due. */
+    void tend() {
+        linkMirror().ifPresent(linkMirror -> run(() -> linkMirror.tend(cluster.link())));
+    }
+
+    /** One answer of the writer's leader, as a feed would get it. */
+    void feed() {
+        Tap tap = copy().map(Copy::tap).orElse(null);
+        if (tap == null || !tap.isLive()) {
+            return;
+        }
+        SimBroker source = cluster.peer.brokers.get(tap.route().leader() - 1);
+        if (SimEdges.lineIsCut || !source.up) {
+            tap.release(Copy.Trouble.source("no connection"));
+        } else {
+            var answer = SimFetcher.readForMirror(source, log(), tap.route().sourceEpoch());
+            run(() -> tap.take(answer));
+        }
+    }
+
+    Optional<Copy> copy() {
+        return linkMirror().flatMap(linkMirror -> linkMirror.copies().stream().findAny());
+    }
+
+    private Optional<LinkMirror> linkMirror() {
+        Map<?, ?> mirrors = (Map<?, ?>) Private.run(() -> Private.field(Mirror.class, "mirrors").get(mirror));
+        return mirrors.values().stream().map(LinkMirror.class::cast).findAny();
+    }
+
+    boolean takesWrites(Link link) {
+        return cluster.holdsLease && link.phase().takesWrites() && call(() -> mirror.isOpen(link, partition));
+    }
+
+    boolean doubtsStandby(Link link) {
+        return broker.service(LostTails.class).mayReturn(link, PARTITION);
+    }
+
+    @Override
+    public String toString() {
+        return cluster.name + "/" + id;
+    }
+}

@@ -1,0 +1,273 @@
+package io.twinlog.agent.mirror;
+
+import static io.twinlog.agent.broker.TestBroker.PARTITION;
+import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.store.StateCodec;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.RegisterBrokerRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.MetadataProvenance;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.Replicas;
+
+/** Three brokers and a model of their controller, whose every change the live brokers apply at once. */
+final class SimCluster {
+    private static final List<Integer> REPLICAS = List.of(1, 2, 3);
+
+    final String name;
+    final SimWorld world;
+    final List<SimBroker> brokers = new ArrayList<>();
+    SimCluster peer;
+    boolean holdsLease;
+
+    private MetadataImage image = MetadataImage.EMPTY;
+    private Link link;
+
+    record Backup(MetadataImage image, Link link, List<Map<Path, byte[]>> disks) {}
+
+    SimCluster(String name, SimWorld world, List<SimKafka> kafkas, LinkSpec spec, Phase phase) {
+        this.name = name;
+        this.world = world;
+        REPLICAS.forEach(id -> brokers.add(new SimBroker(id, this, kafkas.get(id - 1))));
+        link = new Link(spec, new LinkState(1, phase, 1));
+        holdsLease = phase.takesWrites();
+        publish(List.of(
+                new TopicRecord().setName(PARTITION.topic()).setTopicId(TOPIC_ID),
+                partition(-1, EpochBands.firstEpoch(link.state().localBand()), REPLICAS, 0)));
+        commit(link, Map.of());
+    }
+
+    Link link() {
+        return link;
+    }
+
+    PartitionRegistration state() {
+        return image.topics().getPartition(TOPIC_ID, 0);
+    }
+
+    /** Null if there is none. */
+    SimBroker leader() {
+        return state().hasLeader() ? brokers.get(state().leader - 1) : null;
+    }
+
+    List<SimBroker> live() {
+        return brokers.stream().filter(broker -> broker.up).toList();
+    }
+
+    SimBroker anyBroker() {
+        return live().stream().findFirst().orElseThrow(() -> new NoAnswer(name + " is down"));
+    }
+
+    boolean isInSync(SimBroker broker) {
+        return Replicas.contains(state().isr, broker.id);
+    }
+
+    boolean has(String attachmentPrefix) {
+        return StateCodec.attachmentNames(settings(), link.name()).stream()
+                .anyMatch(attachment -> attachment.startsWith(attachmentPrefix));
+    }
+
+    private Map<String, String> settings() {
+        return image.configs().configMapForResource(LinkView.STATE);
+    }
+
+    private void publish(List<? extends ApiMessage> records) {
+        MetadataDelta delta = new MetadataDelta.Builder().setImage(image).build();
+        records.forEach(delta::replay);
+        image = delta.apply(MetadataProvenance.EMPTY);
+        live().forEach(broker -> broker.apply(image, delta));
+    }
+
+    private static PartitionRecord partition(int leader, int leaderEpoch, List<Integer> isr, int partitionEpoch) {
+        return new PartitionRecord()
+                .setTopicId(TOPIC_ID)
+                .setPartitionId(PARTITION.partition())
+                .setReplicas(REPLICAS)
+                .setIsr(isr)
+                .setLeader(leader)
+                .setLeaderEpoch(leaderEpoch)
+                .setPartitionEpoch(partitionEpoch);
+    }
+
+    private void change(int leader, int leaderEpoch, List<Integer> isr) {
+        publish(List.of(partition(leader, leaderEpoch, isr, state().partitionEpoch + 1)));
+    }
+
+    private List<Integer> isr() {
+        return Replicas.toList(state().isr);
+    }
+
+    void commit(Link next, Map<String, String> attachments) {
+        Store.CommitLink commit = new Store.CommitLink(link.at(), next, attachments);
+        link = next;
+        publish(StateCodec.changes(settings(), commit).entrySet().stream()
+                .map(change -> new ConfigRecord()
+                        .setResourceType(LinkView.STATE.type().id())
+                        .setResourceName(LinkView.STATE.name())
+                        .setName(change.getKey())
+                        .setValue(change.getValue().isEmpty() ? null : change.getValue()))
+                .toList());
+    }
+
+    /** @param kind of the flip under way; null for none */
+    void move(Phase phase, int generation, FlipReport.Kind kind, Map<String, String> attachments) {
+        LinkState old = link.state();
+        Order order = kind == null ? null : new Order(new UUID(0, 0), kind, "simulation", false, 0, Map.of());
+        var next = new LinkState(old.version() + 1, phase, generation, 0, old.arming(), old.agreement(), order, null);
+        commit(new Link(link.spec(), next), attachments);
+        int floor = EpochBands.firstEpoch(next.localBand());
+        if (state().leaderEpoch < floor) {
+            change(state().leader, floor, isr());
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    <R> R control(Call<R> call) {
+        if (call instanceof Store.CommitLink commit) {
+            boolean applies = commit.expected().equals(link.at());
+            if (applies) {
+                commit(commit.next(), commit.attachments());
+            }
+            return (R) new Store.Committed(applies, link);
+        }
+        if (call instanceof Store.BumpEpochs bumps) {
+            if (bumps.partitions().get(0).fromLeaderEpoch() == state().leaderEpoch) {
+                change(state().leader, state().leaderEpoch + 1, isr());
+            }
+            return (R) Done.DONE;
+        }
+        return (R) new Store.Links(List.of(link));
+    }
+
+    MetadataResponse metadata() {
+        MetadataResponseData data = new MetadataResponseData().setClusterId(name);
+        anyBroker();
+        live().forEach(broker -> data.brokers()
+                .add(new MetadataResponseData.MetadataResponseBroker()
+                        .setNodeId(broker.id)
+                        .setHost(name)
+                        .setPort(broker.id)));
+        var partition = new MetadataResponseData.MetadataResponsePartition()
+                .setLeaderId(state().leader)
+                .setLeaderEpoch(state().leaderEpoch)
+                .setReplicaNodes(REPLICAS);
+        data.topics()
+                .add(new MetadataResponseData.MetadataResponseTopic()
+                        .setName(PARTITION.topic())
+                        .setTopicId(TOPIC_ID)
+                        .setPartitions(List.of(partition)));
+        return new MetadataResponse(data, (short) 12);
+    }
+
+    void start(SimBroker broker) {
+        broker.start(image);
+        register(broker);
+        if (leader() == null && isInSync(broker)) {
+            elect(broker);
+        }
+    }
+
+    private void register(SimBroker broker) {
+        publish(List.of(new RegisterBrokerRecord().setBrokerId(broker.id).setFenced(!broker.up)));
+    }
+
+    /** The last replica of the ISR stays in it. */
+    void crash(SimBroker broker, Optional<RandomGenerator> powerLoss) {
+        broker.crash(powerLoss);
+        fence(broker);
+    }
+
+    private void fence(SimBroker broker) {
+        List<Integer> rest = isr().stream().filter(id -> id != broker.id).toList();
+        if (state().leader == broker.id) {
+            int next = rest.stream().filter(id -> brokers.get(id - 1).up).findFirst().orElse(-1);
+            change(next, state().leaderEpoch + 1, rest.isEmpty() ? isr() : rest);
+        } else if (!rest.isEmpty()) {
+            change(state().leader, state().leaderEpoch, rest);
+        }
+        register(broker);
+    }
+
+    /** Cleanly if the broker is in sync. */
+    void elect(SimBroker broker) {
+        boolean lossy = !isInSync(broker) || broker.lostRecords;
+        broker.lostRecords = false;
+        change(broker.id, state().leaderEpoch + 1, isInSync(broker) ? isr() : List.of(broker.id));
+        world.promises.elected(broker, lossy);
+    }
+
+    /** Kafka's rule for joining the ISR. */
+    void expandIsr() {
+        SimBroker leader = leader();
+        for (SimBroker follower : live()) {
+            if (leader != null && !isInSync(follower)) {
+                long end = Internals.followers(leader.partition)
+                        .get(follower.id)
+                        .stateSnapshot()
+                        .logEndOffset();
+                long epochStart =
+                        (Long) leader.partition.leaderEpochStartOffsetOpt().get();
+                if (end >= Math.max(leader.log().highWatermark(), epochStart) && follower.hasJustFetched()) {
+                    List<Integer> grown = new ArrayList<>(isr());
+                    grown.add(follower.id);
+                    follower.lostRecords = false;
+                    change(leader.id, state().leaderEpoch, grown);
+                }
+            }
+        }
+    }
+
+    void shrinkIsr(SimBroker follower) {
+        if (leader() != null && leader() != follower) {
+            change(
+                    state().leader,
+                    state().leaderEpoch,
+                    isr().stream().filter(id -> id != follower.id).toList());
+        }
+    }
+
+    Backup backup() {
+        return new Backup(
+                image,
+                link,
+                brokers.stream().map(broker -> broker.call(broker.kafka::backup)).toList());
+    }
+
+    /** Leaves every broker down. */
+    void restore(Backup backup) {
+        live().forEach(broker -> broker.crash(Optional.empty()));
+        image = backup.image();
+        link = backup.link();
+        for (SimBroker broker : brokers) {
+            broker.run(() -> broker.kafka.restore(backup.disks().get(broker.id - 1)));
+            broker.lostRecords = true;
+            fence(broker);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.twinlog.agent.mirror;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/**
+ * Every batch that a writer ever appended, each with the one before it in that log. So a replica's last batch says what the
+ * replica must hold, whatever has been compacted or truncated. It uses none of mirroring's code.
+ */
+final class SimLedger {
+    private final Map<Long, Entry> byTimestamp = new HashMap<>();
+
+    /** A batch as it was written. Two are equal only if they are the same. */
+    static final class Entry {
+        final long base;
+        final long next;
+        final int epoch;
+        final long producer;
+        final Map<Long, Value> records;
+        /** Null unless it is a marker. */
+        final ControlRecordType marker;
+        /** Null if the log was empty. */
+        final Entry before;
+
+        Entry(RecordBatch batch, Entry before) {
+            base = batch.baseOffset();
+            next = batch.nextOffset();
+            epoch = batch.partitionLeaderEpoch();
+            producer = batch.producerId();
+            records = records(batch);
+            marker = batch.isControlBatch()
+                    ? ControlRecordType.parse(batch.iterator().next().key())
+                    : null;
+            this.before = before;
+        }
+
+        @Override
+        public String toString() {
+            return base + "@" + (epoch >> 20) + "." + (epoch & 0xFFFFF) + (producer < 0 ? "" : "p" + producer)
+                    + (marker == null ? "" : marker.name().substring(0, 1));
+        }
+    }
+
+    record Value(int key, boolean tombstone) {}
+
+    /** The batches from the log's start on. */
+    static List<RecordBatch> batches(UnifiedLog log) {
+        List<RecordBatch> batches = new ArrayList<>();
+        for (LogSegment segment : log.logSegments()) {
+            ByteBuffer bytes = ByteBuffer.allocate(segment.size());
+            try {
+                segment.log().readInto(bytes, 0);
+            } catch (java.io.IOException e) {
+                throw new java.io.UncheckedIOException(e);
+            }
+            org.apache.kafka.common.record.internal.MemoryRecords.readableRecords(bytes)
+                    .batches()
+                    .forEach(batches::add);
+        }
+        batches.removeIf(batch -> batch.nextOffset() <= log.logStartOffset());
+        return batches;
+    }
+
+    private static Map<Long, Value> records(RecordBatch batch) {
+        Map<Long, Value> records = new TreeMap<>();
+        if (!batch.isControlBatch()) {
+            batch.forEach(record -> records.put(record.offset(), new Value(record.key().get(), !record.hasValue())));
+        }
+        return records;
+    }
+
+    /** A log's entries. A batch that is met for the first time was appended to this log. */
+    List<Entry> read(UnifiedLog log) {
+        List<Entry> entries = new ArrayList<>();
+        for (RecordBatch batch : batches(log)) {
+            Entry before = entries.isEmpty() ? null : entries.get(entries.size() - 1);
+            entries.add(byTimestamp.computeIfAbsent(batch.maxTimestamp(), first -> new Entry(batch, before)));
+        }
+        return entries;
+    }
+
+    List<Entry> all() {
+        return List.copyOf(byTimestamp.values());
+    }
+
+    /** All that was written up to a log's last batch, oldest first. */
+    List<Entry> history(UnifiedLog log) {
+        List<Entry> held = read(log);
+        List<Entry> history = new ArrayList<>();
+        for (Entry entry = held.isEmpty() ? null : held.get(held.size() - 1); entry != null; entry = entry.before) {
+            history.add(entry);
+        }
+        Collections.reverse(history);
+        return history;
+    }
+
+    /** What a read-committed consumer must get from a history, by offset. */
+    static Map<Long, Value> committed(List<Entry> history) {
+        Map<Long, Value> committed = new TreeMap<>();
+        Map<Long, Map<Long, Value>> open = new HashMap<>();
+        for (Entry entry : history) {
+            if (entry.producer < 0) {
+                committed.putAll(entry.records);
+            } else if (entry.marker == null) {
+                open.computeIfAbsent(entry.producer, first -> new HashMap<>()).putAll(entry.records);
+            } else if (open.remove(entry.producer) instanceof HashMap<Long, Value> ended
+                    && entry.marker == ControlRecordType.COMMIT) {
+                committed.putAll(ended);
+            }
+        }
+        return committed;
+    }
+
+    /** What one gets from a log that has no open transaction, by the index of aborts and a consumer's rule. */
+    static Map<Long, Value> consumed(UnifiedLog log) {
+        Map<Long, Value> consumed = new TreeMap<>();
+        for (RecordBatch batch : batches(log)) {
+            Set<Long> aborted = new TreeSet<>();
+            if (batch.isTransactional()) {
+                log.collectAbortedTransactions(batch.baseOffset(), batch.nextOffset()).stream()
+                        .filter(abort ->
+                                abort.firstOffset() <= batch.baseOffset() && batch.baseOffset() <= abort.lastOffset())
+                        .forEach(abort -> aborted.add(abort.producerId()));
+            }
+            if (!aborted.contains(batch.producerId())) {
+                consumed.putAll(records(batch));
+            }
+        }
+        return consumed;
+    }
+
+    /** The offset of each key's last value. */
+    static Map<Integer, Long> latest(Map<Long, Value> records) {
+        Map<Integer, Long> latest = new TreeMap<>();
+        records.forEach((offset, value) -> latest.compute(value.key(), (key, old) -> value.tombstone() ? null : offset));
+        return latest;
+    }
+}

@@ -1,0 +1,426 @@
+package io.twinlog.agent.mirror;
+
+import static io.twinlog.agent.mirror.SimPromises.require;
+
+import io.twinlog.agent.Agent;
+import io.twinlog.agent.NodeSettings;
+import io.twinlog.agent.broker.Private;
+import io.twinlog.core.Futures;
+import io.twinlog.core.link.Phase;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/**
+ * Runs a seed's steps, less those that are skipped, and returns the broken promise and the steps' story; an empty list if all
+ * held. Each step has a random generator of its own, so that leaving one out changes no other.
+ */
+public final class SimSchedule implements BiFunction<Long, BitSet, List<String>> {
+    static final int STEPS = 128;
+
+    private final List<SimKafka> kafkas = new ArrayList<>();
+    /** Brokers that only {@link Step#RETURN} starts. */
+    private final Queue<SimBroker> away = new ArrayDeque<>();
+
+    private SimWorld world;
+    private SimCluster.Backup backup;
+    private boolean tellsStory;
+
+    private enum Step {
+        PRODUCE(24),
+        FOLLOW(8),
+        MIRROR(8),
+        ROUND(16),
+        CHORES(6),
+        ROLL(8),
+        CLEAN(12),
+        FLUSH(3),
+        DELETE(2),
+        CRASH(5),
+        CRASH_ALL(1),
+        START(8),
+        WIPE(1),
+        SHRINK_ISR(1),
+        ELECT(2),
+        ELECT_UNCLEANLY(3),
+        LINE(2),
+        FAIL_OVER(2),
+        DRIVE(8),
+        WAIT_HOURS(2),
+        BACK_UP(1),
+        RESTORE(1),
+        ACCEPT_RESTORE(1),
+        FLIP_BIT(1),
+        // Each of these is a usual run of the steps above, which chance alone would seldom line up.
+        BURST(5),
+        SETTLE_AND_COMPACT(5),
+        FLIP_AND_REJOIN(2),
+        LOSE_FOR_LONG(2),
+        RETURN(2),
+        REPLACE_DISK(2),
+        LONG_OUTAGE(1);
+
+        final int weight;
+
+        Step(int weight) {
+            this.weight = weight;
+        }
+    }
+
+    public SimSchedule(Path folder) throws IOException, ReflectiveOperationException {
+        Object defaults = Private.method(NodeSettings.class, "of", String.class).invoke(null, (Object) null);
+        Private.field(Agent.class, "settings").set(null, defaults);
+        for (int i = 0; i < 6; i++) {
+            kafkas.add(new SimKafka(i % 3 + 1, folder.resolve("broker-" + i)));
+        }
+    }
+
+    @Override
+    public List<String> apply(Long seed, BitSet skipped) {
+        SplittableRandom random = new SplittableRandom(seed);
+        world = new SimWorld(kafkas, random.nextInt(3) > 0, random.nextInt(4) > 0);
+        backup = null;
+        away.clear();
+        tellsStory = !skipped.isEmpty();
+        List<Step> bag = bag(random);
+        List<String> story = new ArrayList<>();
+        try {
+            world.startAll();
+            for (int i = 0; i < STEPS; i++) {
+                RandomGenerator own = random.split();
+                if (!skipped.get(i)) {
+                    take(bag.get(own.nextInt(bag.size())), own, story);
+                }
+            }
+            world.converge();
+            return List.of();
+        } catch (SimPromises.Broken broken) {
+            story.add(0, broken.getMessage());
+        } catch (RuntimeException e) {
+            story.add(0, "no-failure: " + e + " at " + Stream.of(Futures.cause(e).getStackTrace()).limit(6).toList());
+        } finally {
+            story.add(tellsStory ? describe() : "");
+            world.close();
+        }
+        return story;
+    }
+
+    /** Each seed leaves some faults out and has more of others, which reaches states that an even mix never would. */
+    private static List<Step> bag(RandomGenerator random) {
+        List<Step> bag = new ArrayList<>();
+        for (Step step : Step.values()) {
+            int factor = step.weight > 5 ? 1 + random.nextInt(2) : List.of(0, 1, 1, 3).get(random.nextInt(4));
+            for (int i = 0; i < step.weight * factor; i++) {
+                bag.add(step);
+            }
+        }
+        return bag;
+    }
+
+    private void take(Step step, RandomGenerator random, List<String> story) {
+        SimBroker broker = world.brokers().get(random.nextInt(6));
+        world.answerBytes = random.nextInt(3) == 0 ? 1 + random.nextInt(300) : Integer.MAX_VALUE;
+        SimEdges.wallMillis += 300;
+        story.add(step + " " + broker);
+        switch (step) {
+            case PRODUCE -> world.produce(random);
+            case FOLLOW -> broker.follow();
+            case MIRROR -> world.mirror();
+            case ROUND -> world.round();
+            case CHORES -> {
+                world.doAllChores();
+                world.noteDoubt();
+            }
+            case LINE -> SimEdges.lineIsCut = !SimEdges.lineIsCut;
+            case FAIL_OVER -> world.beginFailover();
+            case DRIVE -> world.drive();
+            case ACCEPT_RESTORE -> world.acceptRestore();
+            case WAIT_HOURS -> waitHours();
+            case BACK_UP -> backup = world.isFlipping() || world.writerWasRestored ? backup : world.writer.backup();
+            case RESTORE -> restore();
+            case FLIP_BIT -> flipBit(random);
+            case BURST -> burst(random);
+            case SETTLE_AND_COMPACT -> settleAndCompact(random);
+            case FLIP_AND_REJOIN -> flipAndRejoin();
+            case LOSE_FOR_LONG -> loseForLong(broker);
+            case RETURN -> bringBack(random);
+            case REPLACE_DISK -> replaceDisk(broker, random);
+            case LONG_OUTAGE -> longOutage(random);
+            case CRASH_ALL -> broker.cluster.live().forEach(each -> each.cluster.crash(each, powerLoss(random)));
+            case START, WIPE -> start(broker.cluster, step == Step.WIPE, random);
+            default -> {
+                if (broker.up) {
+                    take(step, broker, random);
+                }
+            }
+        }
+        if (tellsStory) {
+            story.add(describe());
+        }
+    }
+
+    private void take(Step step, SimBroker broker, RandomGenerator random) {
+        SimCluster cluster = broker.cluster;
+        switch (step) {
+            case ROLL -> cluster.live().forEach(each -> each.run(() -> roll(each.log())));
+            case CLEAN -> clean(broker, random);
+            case FLUSH -> broker.run(() -> {
+                broker.kafka.flush();
+                broker.kafka.checkpoint();
+            });
+            case DELETE -> deleteRecords(random);
+            case CRASH -> cluster.crash(random.nextBoolean() || cluster.leader() == null ? broker : cluster.leader(), powerLoss(random));
+            case SHRINK_ISR -> cluster.shrinkIsr(broker);
+            case ELECT -> {
+                if (cluster.isInSync(broker)) {
+                    cluster.elect(broker);
+                }
+            }
+            case ELECT_UNCLEANLY -> electUncleanly(broker);
+            default -> throw new IllegalArgumentException(step.name());
+        }
+    }
+
+    private void burst(RandomGenerator random) {
+        for (int i = 0; i < 5; i++) {
+            world.produce(random);
+        }
+    }
+
+    private void rounds(int count) {
+        for (int i = 0; i < count; i++) {
+            world.round();
+        }
+    }
+
+    private void settleAndCompact(RandomGenerator random) {
+        rounds(4);
+        world.doAllChores();
+        for (SimBroker broker : world.brokers()) {
+            if (broker.up && random.nextInt(4) > 0) {
+                broker.run(() -> roll(broker.log()));
+                clean(broker, random);
+            }
+        }
+    }
+
+    private void flipAndRejoin() {
+        SimEdges.lineIsCut = false;
+        world.beginFailover();
+        for (int i = 0; i < 8 && world.isFlipping(); i++) {
+            world.drive();
+            rounds(2);
+        }
+    }
+
+    private void loseForLong(SimBroker broker) {
+        if (broker.up && broker.cluster.live().size() > 1 && broker.cluster.state().isr.length > 1) {
+            broker.cluster.crash(broker, Optional.empty());
+            away.add(broker);
+        }
+    }
+
+    private void bringBack(RandomGenerator random) {
+        SimBroker broker = away.poll();
+        if (broker != null && !broker.up) {
+            if (random.nextBoolean()) {
+                world.beginFailover();
+            }
+            broker.cluster.start(broker);
+            if (random.nextBoolean()) {
+                electUncleanly(broker);
+            }
+        }
+    }
+
+    private void replaceDisk(SimBroker broker, RandomGenerator random) {
+        if (broker.up && broker.cluster.state().isr.length > 1) {
+            broker.cluster.crash(broker, Optional.empty());
+            broker.run(broker.kafka::wipe);
+            broker.cluster.start(broker);
+            for (int i = random.nextInt(6); i > 0; i--) {
+                broker.follow();
+            }
+        }
+    }
+
+    /** The writer compacts without its standby, and its tombstones expire. */
+    private void longOutage(RandomGenerator random) {
+        SimEdges.lineIsCut = true;
+        burst(random);
+        for (int pass = 0; pass < 3; pass++) {
+            waitHours();
+            world.produce(random);
+            settleAndCompact(random);
+        }
+        SimEdges.lineIsCut = false;
+    }
+
+    private static Optional<RandomGenerator> powerLoss(RandomGenerator random) {
+        return Optional.of(random).filter(RandomGenerator::nextBoolean);
+    }
+
+    private static void roll(UnifiedLog log) throws IOException {
+        if (log.activeSegment().size() > 0) {
+            log.roll();
+        }
+    }
+
+    private void clean(SimBroker broker, RandomGenerator random) {
+        List<SimLedger.Entry> before = world.promises.ledger.read(broker.log());
+        broker.run(() -> {
+            if (world.topic.compact) {
+                broker.kafka.compact(random.nextInt(3) == 0 ? 3 + random.nextInt(3) : 64, random.nextInt(4) > 0);
+            } else if (!broker.cluster.holdsLease || broker.cluster.live().stream().noneMatch(SimSchedule::hasOpenTransaction)) {
+                broker.log().deleteOldSegments();
+            }
+        });
+        if (broker.cluster == world.standby && broker.cluster.link().phase() == Phase.WRITING) {
+            world.promises.checkSuffixKept(broker, before);
+        }
+    }
+
+    /** A transaction's timeout is far shorter than any retention. */
+    private static boolean hasOpenTransaction(SimBroker broker) {
+        return broker.log().firstUnstableOffset().isPresent();
+    }
+
+    private void deleteRecords(RandomGenerator random) {
+        SimBroker leader = world.writer.leader();
+        if (leader != null && !world.topic.compact && leader.takesWrites(world.writer.link())) {
+            long offset = Math.max(0, leader.log().lastStableOffset() - random.nextInt(6));
+            leader.run(() -> leader.log()
+                    .maybeIncrementLogStartOffset(offset, LogStartOffsetIncrementReason.ClientRecordDeletion));
+        }
+    }
+
+    /** Never the last replica of the ISR, whose empty disk Kafka would refuse to elect. */
+    private void start(SimCluster cluster, boolean wiped, RandomGenerator random) {
+        List<SimBroker> down =
+                cluster.brokers.stream().filter(broker -> !broker.up && !away.contains(broker)).toList();
+        if (!down.isEmpty()) {
+            SimBroker broker = down.get(random.nextInt(down.size()));
+            if (wiped && !cluster.isInSync(broker)) {
+                broker.run(broker.kafka::wipe);
+            }
+            cluster.start(broker);
+            world.promises.checkOneHistory(broker);
+        }
+    }
+
+    /** Only the writer does, or a standby that is being promoted. Its replicas that are in sync die first. */
+    private static void electUncleanly(SimBroker broker) {
+        SimCluster cluster = broker.cluster;
+        if (!cluster.isInSync(broker) && (cluster.holdsLease || cluster.link().phase() == Phase.PROMOTING)) {
+            cluster.live().stream().filter(cluster::isInSync).forEach(each -> cluster.crash(each, Optional.empty()));
+            cluster.elect(broker);
+        }
+    }
+
+    /** The writer's replicas are level first: in any Kafka, one that is away for so long misses tombstones. */
+    private void waitHours() {
+        if (world.topic.compact) {
+            world.writer.brokers.stream().filter(broker -> !broker.up).forEach(world.writer::start);
+            world.answerBytes = Integer.MAX_VALUE;
+            for (int i = 0; i < 30; i++) {
+                world.brokers().forEach(SimBroker::follow);
+            }
+            world.writer.expandIsr();
+            world.standby.expandIsr();
+        }
+        SimEdges.wallMillis += 2 * SimWorld.HOUR_MILLIS;
+    }
+
+    /** Only to a backup that is older than the standby's stamp. A later one counts as a loss of power. */
+    private void restore() {
+        if (backup == null || world.isFlipping() || backup.link().generation() != world.writer.link().generation()) {
+            return;
+        }
+        SimEdges.lineIsCut = false;
+        world.startAll();
+        world.doAllChores();
+        world.doAllChores();
+        world.writer.restore(backup);
+        // Only in this way do its connections end.
+        world.standby.leader().feed();
+        world.promises.writerRestored();
+        world.writerWasRestored = true;
+    }
+
+    /** In the offset, length or epoch of a batch that is yet to be mirrored. The bit comes back, as by an election. */
+    private void flipBit(RandomGenerator random) {
+        SimBroker source = world.writer.leader();
+        SimBroker copy = world.standby.leader();
+        if (source == null || copy == null || world.topic.compact || copy.copy().map(Copy::tap).isEmpty()) {
+            return;
+        }
+        LogSegment segment = source.log().activeSegment();
+        long end = copy.log().logEndOffset();
+        List<SimLedger.Entry> before = world.promises.ledger.read(copy.log());
+        var batch = source.call(() -> segment.translateOffset(end));
+        if (batch == null
+                || end <= source.log().logStartOffset()
+                || before.isEmpty()
+                || !world.promises.ledger.history(source.log()).containsAll(before)) {
+            return;
+        }
+        int headerByte = List.of(5, 7, 7, 8, 12).get(random.nextInt(5));
+        int position = batch.position + headerByte;
+        int bit = headerByte == 7 ? 1 << random.nextInt(4) : 0x40;
+        source.run(() -> flip(segment, position, bit));
+        for (int i = 0; i < 4; i++) {
+            SimEdges.wallMillis += 6000;
+            copy.tend();
+            copy.feed();
+            world.standby.brokers.forEach(SimBroker::follow);
+        }
+        source.run(() -> flip(segment, position, bit));
+        before.removeIf(entry -> entry.next <= source.log().logStartOffset());
+        require(
+                "last-copy-kept",
+                world.promises.ledger.read(copy.log()).containsAll(before),
+                () -> copy + " dropped sound records for a flipped bit");
+    }
+
+    private static void flip(LogSegment segment, int position, int bit) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(segment.log().file(), "rw")) {
+            file.seek(position);
+            int old = file.read();
+            file.seek(position);
+            file.write(old ^ bit);
+        }
+    }
+
+    private String describe() {
+        StringBuilder text = new StringBuilder();
+        for (SimBroker broker : world.brokers()) {
+            SimCluster cluster = broker.cluster;
+            if (broker.up) {
+                UnifiedLog log = broker.log();
+                text.append("    %s %s %s %d..%d hw %d %s\n"
+                        .formatted(
+                                broker,
+                                cluster.link().phase(),
+                                cluster.leader() == broker ? "leads" : cluster.isInSync(broker) ? "in sync" : "out",
+                                log.logStartOffset(),
+                                log.logEndOffset(),
+                                log.highWatermark(),
+                                world.promises.ledger.read(log)));
+            }
+        }
+        return text.toString().stripTrailing();
+    }
+}

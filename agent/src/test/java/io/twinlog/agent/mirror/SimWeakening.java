@@ -1,0 +1,41 @@
+package io.twinlog.agent.mirror;
+
+import java.util.Set;
+
+/** A past fix, taken out to show that the simulation would have found its fault. */
+enum SimWeakening {
+    NONE(),
+    EPOCHS_STAY_CUT_OFF("EpochCheckpoints.recoverEarliest"),
+    FOLLOWER_HIDES_ANOTHER_HISTORY("Truncations.dropBelowLeadersStart"),
+    EXPIRED_PRODUCERS_ARE_NOT_REBUILT("Truncations.rebuildProducersAfter"),
+    CLEANING_CUT_SHORT_IS_FORGOTTEN("BEGIN_CLEANING"),
+    CLEANER_RESUMES_WITH_WRONG_ABORTS("ABORT_RANGE"),
+    ABORT_INDEX_OF_MANY_BATCHES("ABORT_INDEX"),
+    COMPACTION_ON_A_LOST_MARKER("UndoneCommits.spoil"),
+    INHERITED_GAPS_ARE_FORGOTTEN("InheritedGaps.below", "InheritedGaps.isOrphaned"),
+    HALF_MADE_COPY_OUTLIVES_ITS_LEADER("InheritedGaps.isOrphaned"),
+    FOLLOWER_KEEPS_SPOILT_COMPACTION("TRUNCATE_FOLLOWER"),
+    OLD_WRITER_EXPIRES_ITS_SUFFIX("EXPIRE"),
+    COMPACTION_DOES_NOT_WAIT("CLEAN"),
+    ABSENT_REPLICA_MISSES_A_REJOIN("Absences.note"),
+    ABSENT_REPLICA_MISSES_AN_EMPTYING("FOLLOW"),
+    PARTIAL_COPY_IS_OPENED("Refills.isPartial"),
+    HOLES_GO_UNNOTICED("SourceCompaction.overtakes"),
+    CUT_LOSES_AN_EPOCH_FROM_ITS_FILE("FLUSH_LOG"),
+    LATER_EPOCH_SHOWS_NO_DIVERGENCE("END_OF_EPOCH"),
+    MISSED_CUT_STAYS_OPEN("Elections.findUnfinishedCut"),
+    LOST_TAIL_IS_NEVER_DOUBTED("LostTails.mayReturn"),
+    ABSENT_REPLICA_MISSES_A_TRUNCATION("Absences.noteTruncated"),
+    EPOCHS_ALONE_PROVE_A_PREFIX("SharedPrefixes.contradiction"),
+    RESTORED_WRITER_IS_FOLLOWED("!Restores.mayDrop"),
+    DAMAGE_PASSES_FOR_COMPACTION("BatchHeaders.isDamaged"),
+    SUFFIX_STAYS_BEHIND_THE_LOG_START("Aligner$Plan.dropsSuffixOnly");
+
+    /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */
+    @SuppressWarnings("ImmutableEnumChecker")
+    final Set<String> removed;
+
+    SimWeakening(String... removed) {
+        this.removed = Set.of(removed);
+    }
+}

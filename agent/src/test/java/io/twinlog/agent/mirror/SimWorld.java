@@ -1,0 +1,288 @@
+package io.twinlog.agent.mirror;
+
+import static io.twinlog.agent.mirror.SimPromises.require;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.store.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.storage.internals.log.LogConfig;
+
+/** Two clusters with one linked partition, its producers, and a model of the driver of failovers and rejoins. */
+final class SimWorld {
+    static final long HOUR_MILLIS = 3_600_000;
+    private static final int PRODUCERS = 2;
+    private static final int KEYS = 6;
+    private static final int CALM_ROUNDS = 400;
+
+    final SimPromises promises = new SimPromises();
+    final LogConfig topic;
+    SimCluster writer;
+    SimCluster standby;
+    int answerBytes = Integer.MAX_VALUE;
+    /** Until the operator has chosen a copy. */
+    boolean writerWasRestored;
+
+    SimWorld(List<SimKafka> kafkas, boolean compacted, boolean segmentsLookOld) {
+        // The standby judges a segment's age by its file, which has the real time.
+        SimEdges.wallMillis = segmentsLookOld ? 1L << 42 : 1L << 39;
+        SimEdges.lineIsCut = false;
+        topic = new LogConfig(Map.of(
+                "cleanup.policy", compacted ? "compact" : "delete",
+                "retention.ms", String.valueOf(HOUR_MILLIS),
+                "delete.retention.ms", String.valueOf(HOUR_MILLIS),
+                "min.cleanable.dirty.ratio", "0",
+                "index.interval.bytes", "256",
+                "segment.index.bytes", "1024"));
+        LinkSpec spec = TestBroker.mirrored("link").spec();
+        writer = new SimCluster("east", this, kafkas.subList(0, 3), spec, Phase.WRITING);
+        standby = new SimCluster("west", this, kafkas.subList(3, 6), spec, Phase.FOLLOWING);
+        writer.peer = standby;
+        standby.peer = writer;
+        brokers().forEach(broker -> broker.run(broker.kafka::wipe));
+    }
+
+    List<SimBroker> brokers() {
+        return Stream.concat(writer.brokers.stream(), standby.brokers.stream()).toList();
+    }
+
+    void startAll() {
+        brokers().stream().filter(broker -> !broker.up).forEach(broker -> broker.cluster.start(broker));
+    }
+
+    void close() {
+        brokers().stream().filter(broker -> broker.up).forEach(broker -> broker.crash(Optional.empty()));
+    }
+
+    private SimBroker openLeader() {
+        SimBroker leader = writer.leader();
+        return leader != null && leader.takesWrites(writer.link()) ? leader : null;
+    }
+
+    /** A plain batch, a batch in a transaction, or a transaction's end. */
+    void produce(RandomGenerator random) {
+        SimBroker leader = openLeader();
+        if (leader == null) {
+            return;
+        }
+        long producer = producer(random.nextInt(PRODUCERS));
+        int kind = random.nextInt(10);
+        if (kind < 3 && isOpen(leader, producer)) {
+            end(leader, producer, random.nextInt(3) == 0 ? ControlRecordType.ABORT : ControlRecordType.COMMIT);
+            return;
+        }
+        long now = SimEdges.currentTimeMillis();
+        SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(3)];
+        for (int i = 0; i < records.length; i++) {
+            byte[] key = {(byte) random.nextInt(KEYS)};
+            records[i] = new SimpleRecord(now, key, random.nextInt(5) == 0 ? null : new byte[1]);
+        }
+        long offset = leader.log().logEndOffset();
+        int epoch = writer.state().leaderEpoch;
+        append(
+                leader,
+                kind < 3
+                        ? MemoryRecords.withTransactionalRecords(
+                                offset, Compression.NONE, producer, (short) 0, 0, epoch, records)
+                        : MemoryRecords.withRecords(offset, Compression.NONE, epoch, records));
+    }
+
+    private long producer(int number) {
+        return (long) writer.link().generation() * PRODUCERS + number;
+    }
+
+    private static boolean isOpen(SimBroker leader, long producer) {
+        return leader.log().activeProducers().stream()
+                .anyMatch(state -> state.producerId() == producer && state.currentTxnStartOffset() >= 0);
+    }
+
+    private void end(SimBroker leader, long producer, ControlRecordType outcome) {
+        append(
+                leader,
+                MemoryRecords.withEndTransactionMarker(
+                        leader.log().logEndOffset(),
+                        SimEdges.currentTimeMillis(),
+                        writer.state().leaderEpoch,
+                        producer,
+                        (short) 0,
+                        new EndTransactionMarker(outcome, 0)));
+    }
+
+    private void append(SimBroker leader, MemoryRecords batch) {
+        leader.run(() -> {
+            leader.log().appendAsFollower(batch, writer.state().leaderEpoch);
+            Internals.raiseHighWatermark(leader.partition, leader.log());
+        });
+        promises.ledger.read(leader.log());
+    }
+
+    /** The standby's leader aligns if it must, and takes one answer. */
+    void mirror() {
+        SimBroker leader = standby.leader();
+        if (leader == null) {
+            return;
+        }
+        boolean aligns = leader.copy().map(Copy::tap).filter(Tap::isLive).isEmpty();
+        List<SimLedger.Entry> before = aligns ? promises.ledger.read(leader.log()) : List.of();
+        long start = leader.log().logStartOffset();
+        leader.tend();
+        if (aligns && (leader.log().logStartOffset() == start || leader.log().isEmpty())) {
+            promises.checkDropped(leader, before, writerWasRestored);
+        }
+        leader.feed();
+    }
+
+    void noteDoubt() {
+        SimBroker leader = openLeader();
+        if (leader != null && !isFlipping() && !leader.doubtsStandby(writer.link())) {
+            promises.doubtEnded(leader);
+        }
+    }
+
+    /** Whether the writer is a cluster that has been deposed, or the standby one that has yet to rejoin. */
+    boolean isFlipping() {
+        return standby.link().phase() != Phase.FOLLOWING;
+    }
+
+    /** As an operator would, only if a dry run says that the partition would open. */
+    void beginFailover() {
+        SimBroker leader = standby.leader();
+        if (!isFlipping() && (leader == null ? !standby.has("refill.") : cut(leader, true) != null)) {
+            writer.holdsLease = false;
+            writerWasRestored = false;
+            standby.move(Phase.PROMOTING, standby.link().generation(), FlipReport.Kind.FAILOVER, Map.of());
+        }
+    }
+
+    private Steps.Cut cut(SimBroker leader, boolean dryRun) {
+        Steps.Cut cut = leader.serve(new Steps.CutPartitions(standby.link().at(), null, dryRun));
+        promises.ledger.read(leader.log());
+        return cut.positions().byPartition().isEmpty() ? null : cut;
+    }
+
+    /** The driver's next step, if a flip is under way. */
+    void drive() {
+        SimBroker leader = standby.leader();
+        Phase phase = standby.link().phase();
+        if (phase == Phase.WRITING && !SimEdges.lineIsCut) {
+            standby.move(Phase.REJOINING, writer.link().generation(), FlipReport.Kind.REJOIN, Map.of());
+        } else if (phase == Phase.PROMOTING && leader != null) {
+            Optional.ofNullable(cut(leader, false)).ifPresent(cut -> open(leader, cut));
+        } else if (phase == Phase.REJOINING
+                && leader != null
+                && !leader.serve(new Steps.ReconcilePartitions(standby.link().at(), false))
+                        .done()
+                        .isEmpty()) {
+            standby.move(Phase.FOLLOWING, standby.link().generation(), null, Map.of());
+        }
+    }
+
+    private void open(SimBroker leader, Steps.Cut cut) {
+        Position position = cut.positions().get(LinkView.id(leader.log()));
+        promises.promoted(leader, position.offset());
+        int generation = standby.link().generation() + 1;
+        Cuts cuts = new Cuts(generation, true, cut.positions(), Set.of());
+        standby.move(Phase.WRITING, generation, null, Map.of(Cuts.KEY, Json.write(cuts)));
+        standby.holdsLease = true;
+        writer = standby;
+        standby = writer.peer;
+    }
+
+    void acceptRestore() {
+        if (writerWasRestored && !isFlipping() && writer.has("held." + writer.link().generation() + ".")) {
+            try {
+                writer.anyBroker().serve(new Operator.AcceptRestore(null));
+                writerWasRestored = false;
+            } catch (NoAnswer expected) {
+                // The operator tries again later.
+            }
+        }
+    }
+
+    /** Everything that happens by itself, once. */
+    void round() {
+        SimEdges.wallMillis += 1000;
+        for (SimBroker broker : brokers()) {
+            broker.follow();
+        }
+        writer.expandIsr();
+        standby.expandIsr();
+        mirror();
+    }
+
+    void doAllChores() {
+        for (SimBroker broker : brokers()) {
+            for (int chore = 0; broker.up && chore < broker.chores.size(); chore++) {
+                broker.doChore(chore);
+            }
+        }
+    }
+
+    /** Mends every fault, and checks all six replicas once they are level. */
+    void converge() {
+        SimEdges.lineIsCut = false;
+        answerBytes = Integer.MAX_VALUE;
+        startAll();
+        boolean ended = false;
+        for (int round = 0; !(ended && isLevel()); round++) {
+            if (round >= 20 && standby.link().phase() == Phase.PROMOTING && standby.has("refill.")) {
+                // A partial copy rightly stays closed.
+                return;
+            }
+            require("converges", round < CALM_ROUNDS, () -> "the replicas do not become level");
+            round();
+            if (round % 3 == 2) {
+                doAllChores();
+                acceptRestore();
+                drive();
+                ended = ended || (isLevel() && endTransactions());
+            }
+        }
+        brokers().forEach(replica -> promises.checkConverged(writer.leader(), replica));
+    }
+
+    /** The last batch is a plain one, so that every replica has a batch to be judged by. */
+    private boolean endTransactions() {
+        SimBroker leader = openLeader();
+        if (leader == null || writerWasRestored) {
+            return false;
+        }
+        for (int number = 0; number < PRODUCERS; number++) {
+            end(leader, producer(number), ControlRecordType.COMMIT);
+        }
+        var last = new SimpleRecord(SimEdges.currentTimeMillis(), new byte[] {KEYS}, new byte[1]);
+        append(
+                leader,
+                MemoryRecords.withRecords(
+                        leader.log().logEndOffset(), Compression.NONE, writer.state().leaderEpoch, last));
+        return true;
+    }
+
+    private boolean isLevel() {
+        long end = writer.leader().log().logEndOffset();
+        return !isFlipping()
+                && standby.leader().copy().map(Copy::tap).filter(Tap::isLive).isPresent()
+                && brokers().stream()
+                        .allMatch(broker -> broker.cluster.isInSync(broker)
+                                && broker.log().logEndOffset() == end
+                                && broker.log().highWatermark() == end);
+    }
+}
