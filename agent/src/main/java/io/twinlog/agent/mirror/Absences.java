@@ -155,21 +155,34 @@ final class Absences {
 
     /** Runs in each new epoch of a follower, before it fetches. */
     void beforeFollowing(Partition partition, PartitionRegistration state) {
-        var log = partition.log();
-        if (log.isDefined()
-                && !hasCaughtUp(log.get(), state)
-                && !log.get().isEmpty()
-                && of(log.get()).stream().anyMatch(Note::emptied)) {
-            LOG.info(
-                    "{} was copied again while this replica was away, so it starts from nothing",
-                    partition.topicPartition());
-            // Kafka stops the last epoch's fetcher only later, and its append would follow the emptying with a gap.
-            broker.server()
-                    .replicaManager()
-                    .replicaFetcherManager()
-                    .removeFetcherForPartitions(CollectionConverters.asScala(Set.of(partition.topicPartition())));
-            partition.truncateFullyAndStartAt(log.get().logStartOffset(), false, Optional.empty());
+        UnifiedLog log = partition.log().getOrElse(() -> null);
+        if (log == null || log.isEmpty() || hasCaughtUp(log, state)) {
+            return;
         }
+        List<Note> notes = of(log);
+        if (notes.stream().anyMatch(Note::emptied)) {
+            LOG.info("{} was copied again while this replica was away, so it starts from nothing", log.topicPartition());
+            stopFetching(partition);
+            partition.truncateFullyAndStartAt(log.logStartOffset(), false, Optional.empty());
+            return;
+        }
+        // A leader whose first batches of an epoch were compacted away would place that epoch's start too late.
+        long keepBelow = keepBelow(log, notes);
+        if (keepBelow < log.logEndOffset()) {
+            stopFetching(partition);
+            Moves.interrupt(broker.server().replicaManager(), partition);
+            long offset = Truncations.followerOffset(broker, log, keepBelow);
+            partition.truncateTo(offset, true);
+            partition.truncateTo(offset, false);
+        }
+    }
+
+    /** Kafka stops the last epoch's fetcher only later, and its append would follow the change with a gap. */
+    private void stopFetching(Partition partition) {
+        broker.server()
+                .replicaManager()
+                .replicaFetcherManager()
+                .removeFetcherForPartitions(CollectionConverters.asScala(Set.of(partition.topicPartition())));
     }
 
     /**
@@ -185,7 +198,7 @@ final class Absences {
                                         .isEmpty()));
     }
 
-    /** What a new leader may keep under its notes. An emptying does not count: its log is old, but whole. */
+    /** What a replica may keep under its notes. For a new leader an emptying does not count: its log is old, but whole. */
     static long keepBelow(UnifiedLog log, List<Note> notes) {
         Lineage own = Logs.lineage(log);
         long keepBelow = own.end();
@@ -194,12 +207,14 @@ final class Absences {
             int belowEpoch = Math.max(EpochBands.firstEpoch(note.band()), past.belowEpoch());
             // With records of a later epoch, it has followed a later leader.
             if (!note.emptied() && own.position(own.end()).leaderEpoch() < belowEpoch) {
-                keepBelow = Math.min(keepBelow, own.sharedEnd(past.lineage()));
+                long shared = own.sharedEnd(past.lineage());
+                // Nothing vouches for a log that ends below the other's start, and all of it had been deleted there.
+                keepBelow = Math.min(keepBelow, shared > past.lineage().start() ? shared : Math.min(shared, own.start()));
             }
         }
         if (keepBelow < own.end()) {
             LOG.warn(
-                    "{} missed a truncation, and drops offsets {} to {} before it leads",
+                    "{} missed a truncation, and drops offsets {} to {}",
                     log.topicPartition(),
                     keepBelow,
                     own.end());

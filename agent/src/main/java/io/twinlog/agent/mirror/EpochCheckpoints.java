@@ -21,8 +21,7 @@ final class EpochCheckpoints {
 
     /** Returns whether the epoch was noted. Only a later epoch can be rebuilt, so any other is left to Kafka. */
     boolean assignLater(UnifiedLog log, int leaderEpoch, long start) {
-        // A flush that a truncation overtook leaves the recovery point beyond the log's end.
-        if (leaderEpoch <= log.latestEpoch().orElse(-1) || start < log.recoveryPoint()) {
+        if (leaderEpoch <= log.latestEpoch().orElse(-1)) {
             return false;
         }
         Internals.assignEpochInMemory(log, leaderEpoch, start);

@@ -67,8 +67,8 @@ final class MirrorAdvice {
 
     static final class Flush {
         @Advice.OnMethodEnter
-        static void enter(@Advice.This UnifiedLog log) {
-            MirrorHooks.beforeFlush(log);
+        static void enter(@Advice.This UnifiedLog log, @Advice.Argument(value = 0, readOnly = false) long offset) {
+            offset = MirrorHooks.beforeFlush(log, offset);
         }
     }
 

@@ -66,14 +66,21 @@ final class Truncations {
     }
 
     /**
-     * Empties a returning follower that ends where its leader starts. The leader cannot tell whether those records were its
-     * own, and Kafka would only hide them behind a log start, which a crash can lose.
+     * Empties a follower that ends where its leader starts. The leader cannot tell whether those records were its own, and
+     * Kafka would only hide them behind a log start, which a crash can lose. One that has simply kept up until all was
+     * deleted is spared, for its producers' sequence numbers.
      */
     static void dropBelowLeadersStart(Broker broker, TopicPartition name, long leadersStart) {
         ReplicaManager replicas = broker.server().replicaManager();
         UnifiedLog log = replicas.localLogOrException(name);
         long end = log.logEndOffset();
-        if (end <= leadersStart && (log.size() > 0 || log.logStartOffset() < end) && !Logs.isInSync(broker, name)) {
+        if (end > leadersStart || (log.size() == 0 && log.logStartOffset() >= end)) {
+            return;
+        }
+        // A truncation leaves the active segment empty.
+        if (!Logs.isInSync(broker, name)
+                || log.activeSegment().size() == 0
+                || log.firstUnstableOffset().isPresent()) {
             Partition partition = replicas.getPartitionOrException(name);
             partition.truncateFullyAndStartAt(end, false, Optional.empty());
             Moves.restart(replicas, partition);

@@ -38,6 +38,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     private SimWorld world;
     private SimCluster.Backup backup;
     private boolean tellsStory;
+    private boolean standbyCompacts;
 
     private enum Step {
         PRODUCE(24),
@@ -91,7 +92,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     @Override
     public List<String> apply(Long seed, BitSet skipped) {
         SplittableRandom random = new SplittableRandom(seed);
-        world = new SimWorld(kafkas, random.nextInt(3) > 0, random.nextInt(4) > 0);
+        standbyCompacts = random.nextBoolean();
+        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts);
         backup = null;
         away.clear();
         tellsStory = !skipped.isEmpty();
@@ -330,10 +332,12 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         }
     }
 
-    /** The writer's replicas are level first: in any Kafka, one that is away for so long misses tombstones. */
+    /** A cluster that compacts is level first: in any Kafka, one that is away for so long misses tombstones. */
     private void waitHours() {
         if (world.topic.compact) {
-            world.writer.brokers.stream().filter(broker -> !broker.up).forEach(world.writer::start);
+            world.brokers().stream()
+                    .filter(broker -> !broker.up && (standbyCompacts || broker.cluster == world.writer))
+                    .forEach(broker -> broker.cluster.start(broker));
             world.answerBytes = Integer.MAX_VALUE;
             for (int i = 0; i < 30; i++) {
                 world.brokers().forEach(SimBroker::follow);
