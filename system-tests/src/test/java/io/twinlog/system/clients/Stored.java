@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -40,6 +41,14 @@ record Stored(String topic, int partition, long offset, String value) {
                     () -> "could not read " + topic + " up to " + ends);
             return all;
         }
+    }
+
+    /** All of a topic's values, once they include this one. */
+    static List<String> awaitValue(String bootstrapServers, String topic, String last) {
+        Supplier<List<String>> values = () ->
+                readAll(bootstrapServers, topic).stream().map(Stored::value).toList();
+        Await.until(LIMIT, () -> values.get().contains(last), () -> bootstrapServers + " does not show " + last);
+        return values.get();
     }
 
     long number() {
