@@ -1,9 +1,9 @@
 package io.twinlog.agent;
 
-import io.twinlog.core.report.KafkaFit;
 import io.twinlog.agent.hook.Weaver;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.report.KafkaFit;
 import java.lang.instrument.Instrumentation;
 import org.jspecify.annotations.Nullable;
 

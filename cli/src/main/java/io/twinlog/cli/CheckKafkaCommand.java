@@ -1,8 +1,8 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.store.Json;
-import io.twinlog.core.report.KafkaFit;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.report.KafkaFit;
+import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.Installation;
 import java.io.File;
 import java.io.IOException;

@@ -26,7 +26,9 @@ record HookedMethod(String descriptor, String fingerprint) {
             public @Nullable MethodVisitor visitMethod(
                     int access, String name, String descriptor, String signature, String[] thrown) {
                 boolean hooked = name.equals(method.getInternalName()) && descriptor.equals(method.getDescriptor());
-                return hooked || name.contains(lambdas) ? alone.visitMethod(access, name, descriptor, null, null) : null;
+                return hooked || name.contains(lambdas)
+                        ? alone.visitMethod(access, name, descriptor, null, null)
+                        : null;
             }
         };
         OpenedClassReader.of(owner, true).accept(filter, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);

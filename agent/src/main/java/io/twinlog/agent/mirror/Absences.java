@@ -161,7 +161,8 @@ final class Absences {
         }
         List<Note> notes = of(log);
         if (notes.stream().anyMatch(Note::emptied)) {
-            LOG.info("{} was copied again while this replica was away, so it starts from nothing", log.topicPartition());
+            LOG.info(
+                    "{} was copied again while this replica was away, so it starts from nothing", log.topicPartition());
             stopFetching(partition);
             partition.truncateFullyAndStartAt(log.logStartOffset(), false, Optional.empty());
             return;
@@ -209,15 +210,12 @@ final class Absences {
             if (!note.emptied() && own.position(own.end()).leaderEpoch() < belowEpoch) {
                 long shared = own.sharedEnd(past.lineage());
                 // Nothing vouches for a log that ends below the other's start, and all of it had been deleted there.
-                keepBelow = Math.min(keepBelow, shared > past.lineage().start() ? shared : Math.min(shared, own.start()));
+                keepBelow =
+                        Math.min(keepBelow, shared > past.lineage().start() ? shared : Math.min(shared, own.start()));
             }
         }
         if (keepBelow < own.end()) {
-            LOG.warn(
-                    "{} missed a truncation, and drops offsets {} to {}",
-                    log.topicPartition(),
-                    keepBelow,
-                    own.end());
+            LOG.warn("{} missed a truncation, and drops offsets {} to {}", log.topicPartition(), keepBelow, own.end());
         }
         return keepBelow;
     }

@@ -4,17 +4,17 @@ import static io.twinlog.agent.broker.Private.field;
 import static io.twinlog.agent.broker.Private.method;
 import static io.twinlog.agent.broker.Private.run;
 
-import kafka.server.BrokerServer;
-import java.lang.reflect.ParameterizedType;
 import io.twinlog.agent.broker.Broker;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import kafka.cluster.Partition;
 import kafka.server.AbstractFetcherManager;
+import kafka.server.BrokerServer;
 import kafka.server.ReplicaAlterLogDirsManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.server.replica.Replica;
@@ -34,9 +34,10 @@ final class Internals {
     private static final Method WRITE = method(LeaderEpochFileCache.class, "writeIfDirExists");
     private static final Method LOG_MANAGER = method(BrokerServer.class, "logManager");
     private static final Method CLEANER = method(LOG_MANAGER.getReturnType(), "cleaner");
-    private static final Class<?> ABORT = (Class<?>) ((ParameterizedType)
-                    method(UnifiedLog.class, "collectAbortedTransactions", long.class, long.class).getGenericReturnType())
-            .getActualTypeArguments()[0];
+    private static final Class<?> ABORT = (Class<?>)
+            ((ParameterizedType) method(UnifiedLog.class, "collectAbortedTransactions", long.class, long.class)
+                            .getGenericReturnType())
+                    .getActualTypeArguments()[0];
     private static final Method FIRST_OFFSET = method(ABORT, "firstOffset");
     private static final Method LAST_OFFSET = method(ABORT, "lastOffset");
     private static final Method PRODUCER_ID = method(ABORT, "producerId");

@@ -1,11 +1,11 @@
 package io.twinlog.agent.point;
 
-import java.lang.reflect.Field;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package org.apache.kafka.controller;
 
-import java.lang.reflect.Field;
 import io.twinlog.agent.broker.Private;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +32,8 @@ public final class TwinlogPermissions {
 
     private static final Field ACL_CONTROL_MANAGER = Private.field(QuorumController.class, "aclControlManager");
     private static final Field SCRAM_CONTROL_MANAGER = Private.field(QuorumController.class, "scramControlManager");
-    private static final Field CLIENT_QUOTA_CONTROL_MANAGER = Private.field(QuorumController.class, "clientQuotaControlManager");
+    private static final Field CLIENT_QUOTA_CONTROL_MANAGER =
+            Private.field(QuorumController.class, "clientQuotaControlManager");
     private static final Field FEATURE_CONTROL = Private.field(QuorumController.class, "featureControl");
     private static final Field CONFIG_DATA = Private.field(ConfigurationControlManager.class, "configData");
     private static final Field STATIC_CONFIG = Private.field(ConfigurationControlManager.class, "staticConfig");

@@ -1,7 +1,7 @@
 package org.apache.kafka.controller;
 
-import java.lang.reflect.Field;
 import io.twinlog.agent.broker.Private;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,7 +40,8 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
  */
 public final class TwinlogQuorum {
     private static final Field FEATURE_CONTROL = Private.field(QuorumController.class, "featureControl");
-    private static final Field PRODUCER_ID_CONTROL_MANAGER = Private.field(QuorumController.class, "producerIdControlManager");
+    private static final Field PRODUCER_ID_CONTROL_MANAGER =
+            Private.field(QuorumController.class, "producerIdControlManager");
     private static final Field RAFT_CLIENT = Private.field(QuorumController.class, "raftClient");
 
     private final QuorumController controller;

@@ -43,7 +43,8 @@ final class LogSimulation implements AutoCloseable {
             for (int from = SimSchedule.STEPS - width; from >= 0; from -= width) {
                 BitSet fewer = (BitSet) skipped.clone();
                 fewer.set(from, from + width);
-                if (!fewer.equals(skipped) && promise(schedule.apply(seed, fewer)).equals(promise)) {
+                if (!fewer.equals(skipped)
+                        && promise(schedule.apply(seed, fewer)).equals(promise)) {
                     skipped = fewer;
                 }
             }

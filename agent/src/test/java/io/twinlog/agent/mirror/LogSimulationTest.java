@@ -55,8 +55,8 @@ class LogSimulationTest {
                     if (broken.isPresent()) {
                         next.set(FIRST_SEED + SEEDS);
                         boolean expected = weakening != SimWeakening.NONE;
-                        return Optional.of(
-                                new Failure(seed, expected ? broken.get() : String.join("\n", simulation.shrink(seed))));
+                        return Optional.of(new Failure(
+                                seed, expected ? broken.get() : String.join("\n", simulation.shrink(seed))));
                     }
                 }
                 return Optional.empty();

@@ -121,15 +121,11 @@ final class SimBroker {
                         History.class,
                         (method, all) ->
                                 method.equals("record") ? CompletableFuture.completedFuture(Done.DONE) : List.of()));
-        broker.provide(
-                Quarantine.class,
-                SimKafka.proxy(
-                        Quarantine.class,
-                        (method, arguments) -> switch (method) {
-                            case "save" -> save((long) arguments[2], (long) arguments[3]);
-                            case "mayHoldLostCommit" -> false;
-                            default -> List.of();
-                        }));
+        broker.provide(Quarantine.class, SimKafka.proxy(Quarantine.class, (method, arguments) -> switch (method) {
+            case "save" -> save((long) arguments[2], (long) arguments[3]);
+            case "mayHoldLostCommit" -> false;
+            default -> List.of();
+        }));
     }
 
     private Suffix save(long start, long end) {
@@ -151,7 +147,8 @@ final class SimBroker {
             TestBroker.apply(broker, image);
             PartitionRegistration state = cluster.state();
             OffsetCheckpoints watermark = (folder, name) -> Optional.of(kafka.checkpointedWatermark());
-            if (state.partitionEpoch > partition.getPartitionEpoch() || partition.log().isEmpty()) {
+            if (state.partitionEpoch > partition.getPartitionEpoch()
+                    || partition.log().isEmpty()) {
                 if (state.leader == id) {
                     fetcher = null;
                     partition.makeLeader(state, false, watermark, Option.apply(TOPIC_ID), Option.empty());
@@ -215,7 +212,8 @@ final class SimBroker {
     }
 
     private Optional<LinkMirror> linkMirror() {
-        Map<?, ?> mirrors = (Map<?, ?>) Private.run(() -> Private.field(Mirror.class, "mirrors").get(mirror));
+        Map<?, ?> mirrors = (Map<?, ?>)
+                Private.run(() -> Private.field(Mirror.class, "mirrors").get(mirror));
         return mirrors.values().stream().map(LinkMirror.class::cast).findAny();
     }
 

@@ -206,7 +206,10 @@ final class SimCluster {
     private void fence(SimBroker broker) {
         List<Integer> rest = isr().stream().filter(id -> id != broker.id).toList();
         if (state().leader == broker.id) {
-            int next = rest.stream().filter(id -> brokers.get(id - 1).up).findFirst().orElse(-1);
+            int next = rest.stream()
+                    .filter(id -> brokers.get(id - 1).up)
+                    .findFirst()
+                    .orElse(-1);
             change(next, state().leaderEpoch + 1, rest.isEmpty() ? isr() : rest);
         } else if (!rest.isEmpty()) {
             change(state().leader, state().leaderEpoch, rest);
@@ -256,7 +259,9 @@ final class SimCluster {
         return new Backup(
                 image,
                 link,
-                brokers.stream().map(broker -> broker.call(broker.kafka::backup)).toList());
+                brokers.stream()
+                        .map(broker -> broker.call(broker.kafka::backup))
+                        .toList());
     }
 
     /** Leaves every broker down. */

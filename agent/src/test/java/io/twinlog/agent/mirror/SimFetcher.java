@@ -67,7 +67,11 @@ final class SimFetcher {
             thread.doWork();
             SimPromises.require(
                     "followers-go-on",
-                    !follower.kafka.replicas.replicaFetcherManager().failedPartitions().contains(PARTITION),
+                    !follower.kafka
+                            .replicas
+                            .replicaFetcherManager()
+                            .failedPartitions()
+                            .contains(PARTITION),
                     () -> "Kafka gave up replicating to " + follower);
         }
     }
@@ -126,7 +130,8 @@ final class SimFetcher {
         var answer = new FetchResponseData.PartitionData().setRecords(MemoryRecords.EMPTY);
         try {
             return leader.call(() -> {
-                LogReadInfo read = leader.partition.fetchRecords(params, wanted, SimEdges.wallMillis, bytes, true, true);
+                LogReadInfo read =
+                        leader.partition.fetchRecords(params, wanted, SimEdges.wallMillis, bytes, true, true);
                 read.divergingEpoch().ifPresent(answer::setDivergingEpoch);
                 if (read.fetchedData().records instanceof FileRecords file && file.sizeInBytes() > 0) {
                     ByteBuffer buffer = ByteBuffer.allocate(file.sizeInBytes());

@@ -75,7 +75,8 @@ final class SimLedger {
     private static Map<Long, Value> records(RecordBatch batch) {
         Map<Long, Value> records = new TreeMap<>();
         if (!batch.isControlBatch()) {
-            batch.forEach(record -> records.put(record.offset(), new Value(record.key().get(), !record.hasValue())));
+            batch.forEach(record ->
+                    records.put(record.offset(), new Value(record.key().get(), !record.hasValue())));
         }
         return records;
     }
@@ -143,7 +144,8 @@ final class SimLedger {
     /** The offset of each key's last value. */
     static Map<Integer, Long> latest(Map<Long, Value> records) {
         Map<Integer, Long> latest = new TreeMap<>();
-        records.forEach((offset, value) -> latest.compute(value.key(), (key, old) -> value.tombstone() ? null : offset));
+        records.forEach(
+                (offset, value) -> latest.compute(value.key(), (key, old) -> value.tombstone() ? null : offset));
         return latest;
     }
 }

@@ -84,7 +84,8 @@ final class SimPromises {
         gone.retainAll(suffixes);
         gone.removeAll(quarantined);
         gone.removeAll(ledger.read(broker.log()));
-        gone.removeIf(entry -> entry.producer >= 0 || (standbyLostRecords && broker.log().config().compact));
+        gone.removeIf(entry ->
+                entry.producer >= 0 || (standbyLostRecords && broker.log().config().compact));
         require("suffix-kept-until-rejoin", gone.isEmpty(), () -> broker + " removed " + gone);
     }
 
@@ -114,7 +115,8 @@ final class SimPromises {
         List<Entry> history = ledger.history(writer.log());
         if (!history.isEmpty()) {
             ledger.all().stream()
-                    .filter(entry -> entry.base >= Math.max(history.get(0).base, writer.log().logStartOffset()))
+                    .filter(entry -> entry.base
+                            >= Math.max(history.get(0).base, writer.log().logStartOffset()))
                     .filter(entry -> !history.contains(entry))
                     .forEach(lostTails::add);
         }
@@ -174,14 +176,18 @@ final class SimPromises {
             require(
                     "epochs-filed",
                     (entry.next <= filedFrom && !log.config().compact)
-                            || log.leaderEpochCache().epochForOffset(entry.next - 1).orElse(-1) == entry.epoch,
+                            || log.leaderEpochCache()
+                                            .epochForOffset(entry.next - 1)
+                                            .orElse(-1)
+                                    == entry.epoch,
                     () -> replica + " has another epoch on file for " + entry);
         }
         require(
                 "open-transactions-end",
                 log.lastStableOffset() == log.logEndOffset(),
                 () -> replica + " is stable only up to " + log.lastStableOffset());
-        long start = Math.max(history.get(0).base, Math.max(log.logStartOffset(), writer.log().logStartOffset()));
+        long start = Math.max(
+                history.get(0).base, Math.max(log.logStartOffset(), writer.log().logStartOffset()));
         Map<Long, Value> expected = SimLedger.committed(history);
         Map<Long, Value> consumed = SimLedger.consumed(log);
         expected.keySet().removeIf(offset -> offset < start);

@@ -112,7 +112,12 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         } catch (SimPromises.Broken broken) {
             story.add(0, broken.getMessage());
         } catch (RuntimeException e) {
-            story.add(0, "no-failure: " + e + " at " + Stream.of(Futures.cause(e).getStackTrace()).limit(6).toList());
+            story.add(
+                    0,
+                    "no-failure: " + e + " at "
+                            + Stream.of(Futures.cause(e).getStackTrace())
+                                    .limit(6)
+                                    .toList());
         } finally {
             story.add(tellsStory ? describe() : "");
             world.close();
@@ -124,7 +129,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     private static List<Step> bag(RandomGenerator random) {
         List<Step> bag = new ArrayList<>();
         for (Step step : Step.values()) {
-            int factor = step.weight > 5 ? 1 + random.nextInt(2) : List.of(0, 1, 1, 3).get(random.nextInt(4));
+            int factor = step.weight > 5
+                    ? 1 + random.nextInt(2)
+                    : List.of(0, 1, 1, 3).get(random.nextInt(4));
             for (int i = 0; i < step.weight * factor; i++) {
                 bag.add(step);
             }
@@ -179,12 +186,16 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         switch (step) {
             case ROLL -> cluster.live().forEach(each -> each.run(() -> roll(each.log())));
             case CLEAN -> clean(broker, random);
-            case FLUSH -> broker.run(() -> {
-                broker.kafka.flush();
-                broker.kafka.checkpoint();
-            });
+            case FLUSH ->
+                broker.run(() -> {
+                    broker.kafka.flush();
+                    broker.kafka.checkpoint();
+                });
             case DELETE -> deleteRecords(random);
-            case CRASH -> cluster.crash(random.nextBoolean() || cluster.leader() == null ? broker : cluster.leader(), powerLoss(random));
+            case CRASH ->
+                cluster.crash(
+                        random.nextBoolean() || cluster.leader() == null ? broker : cluster.leader(),
+                        powerLoss(random));
             case SHRINK_ISR -> cluster.shrinkIsr(broker);
             case ELECT -> {
                 if (cluster.isInSync(broker)) {
@@ -286,7 +297,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         broker.run(() -> {
             if (world.topic.compact) {
                 broker.kafka.compact(random.nextInt(3) == 0 ? 3 + random.nextInt(3) : 64, random.nextInt(4) > 0);
-            } else if (!broker.cluster.holdsLease || broker.cluster.live().stream().noneMatch(SimSchedule::hasOpenTransaction)) {
+            } else if (!broker.cluster.holdsLease
+                    || broker.cluster.live().stream().noneMatch(SimSchedule::hasOpenTransaction)) {
                 broker.log().deleteOldSegments();
             }
         });
@@ -311,8 +323,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
 
     /** Never the last replica of the ISR, whose empty disk Kafka would refuse to elect. */
     private void start(SimCluster cluster, boolean wiped, RandomGenerator random) {
-        List<SimBroker> down =
-                cluster.brokers.stream().filter(broker -> !broker.up && !away.contains(broker)).toList();
+        List<SimBroker> down = cluster.brokers.stream()
+                .filter(broker -> !broker.up && !away.contains(broker))
+                .toList();
         if (!down.isEmpty()) {
             SimBroker broker = down.get(random.nextInt(down.size()));
             if (wiped && !cluster.isInSync(broker)) {
@@ -350,7 +363,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
 
     /** Only to a backup that is older than the standby's stamp. A later one counts as a loss of power. */
     private void restore() {
-        if (backup == null || world.isFlipping() || backup.link().generation() != world.writer.link().generation()) {
+        if (backup == null
+                || world.isFlipping()
+                || backup.link().generation() != world.writer.link().generation()) {
             return;
         }
         SimEdges.lineIsCut = false;
@@ -368,7 +383,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     private void flipBit(RandomGenerator random) {
         SimBroker source = world.writer.leader();
         SimBroker copy = world.standby.leader();
-        if (source == null || copy == null || world.topic.compact || copy.copy().map(Copy::tap).isEmpty()) {
+        if (source == null
+                || copy == null
+                || world.topic.compact
+                || copy.copy().map(Copy::tap).isEmpty()) {
             return;
         }
         LogSegment segment = source.log().activeSegment();

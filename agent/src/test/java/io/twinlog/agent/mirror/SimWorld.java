@@ -46,12 +46,18 @@ final class SimWorld {
         SimEdges.wallMillis = segmentsLookOld ? 1L << 42 : 1L << 39;
         SimEdges.lineIsCut = false;
         topic = new LogConfig(Map.of(
-                "cleanup.policy", compacted ? "compact" : "delete",
-                "retention.ms", String.valueOf(HOUR_MILLIS),
-                "delete.retention.ms", String.valueOf(HOUR_MILLIS),
-                "min.cleanable.dirty.ratio", "0",
-                "index.interval.bytes", "256",
-                "segment.index.bytes", "1024"));
+                "cleanup.policy",
+                compacted ? "compact" : "delete",
+                "retention.ms",
+                String.valueOf(HOUR_MILLIS),
+                "delete.retention.ms",
+                String.valueOf(HOUR_MILLIS),
+                "min.cleanable.dirty.ratio",
+                "0",
+                "index.interval.bytes",
+                "256",
+                "segment.index.bytes",
+                "1024"));
         LinkSpec spec = TestBroker.mirrored("link").spec();
         writer = new SimCluster("east", this, kafkas.subList(0, 3), spec, Phase.WRITING);
         standby = new SimCluster("west", this, kafkas.subList(3, 6), spec, Phase.FOLLOWING);
@@ -207,7 +213,9 @@ final class SimWorld {
     }
 
     void acceptRestore() {
-        if (writerWasRestored && !isFlipping() && writer.has("held." + writer.link().generation() + ".")) {
+        if (writerWasRestored
+                && !isFlipping()
+                && writer.has("held." + writer.link().generation() + ".")) {
             try {
                 writer.anyBroker().serve(new Operator.AcceptRestore(null));
                 writerWasRestored = false;
