@@ -2,6 +2,7 @@ package org.apache.kafka.controller;
 
 import io.twinlog.agent.broker.Private;
 import java.lang.reflect.Field;
+import io.twinlog.agent.controller.AgentFeature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -208,6 +209,7 @@ public final class TwinlogQuorum {
     }
 
     public Collection<ControllerRegistration> controllers() {
-        return controller.clusterControl().controllerRegistrations().values();
+        return AgentFeature.voters(
+                controller.clusterControl().controllerRegistrations().values(), raft);
     }
 }

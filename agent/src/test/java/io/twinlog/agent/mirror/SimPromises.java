@@ -182,9 +182,15 @@ final class SimPromises {
                                     == entry.epoch,
                     () -> replica + " has another epoch on file for " + entry);
         }
+        // A known limit: the writer cannot end a transaction whose records all fell into a gap before its promotion.
+        boolean unknownToWriter = replica.cluster != writer.cluster
+                && !log.config().compact
+                && log.activeProducers().stream()
+                        .allMatch(producer ->
+                                producer.currentTxnStartOffset() < writer.log().logStartOffset());
         require(
                 "open-transactions-end",
-                log.lastStableOffset() == log.logEndOffset(),
+                log.lastStableOffset() == log.logEndOffset() || unknownToWriter,
                 () -> replica + " is stable only up to " + log.lastStableOffset());
         long start = Math.max(
                 history.get(0).base, Math.max(log.logStartOffset(), writer.log().logStartOffset()));

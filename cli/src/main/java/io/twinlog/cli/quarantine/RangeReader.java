@@ -1,8 +1,6 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.cli.Remote;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -26,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one saved range, a piece at a time. The earlier parts of its transactions come first. */
 final class RangeReader {
-    private static final int KEPT_BYTES = 4 << 20;
+    /** Several ranges are read ahead, and each may keep this much. */
+    private static final long KEPT_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
     private final Saved saved;
     private final LongFunction<byte[]> pieces;
@@ -48,9 +48,8 @@ final class RangeReader {
     }
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
-    static RangeReader of(Remote cluster, Saved saved, Map<Long, String> names) {
-        LongFunction<byte[]> fetch = piece -> cluster.ask(new Quarantined.ReadQuarantine(saved.storePartition(), piece))
-                .batches();
+    static RangeReader of(Pieces source, Saved saved, Map<Long, String> names) {
+        LongFunction<byte[]> fetch = piece -> source.fetch(saved.storePartition(), piece);
         if (!isSmall(saved)) {
             return new RangeReader(saved, fetch, names);
         }
