@@ -1,8 +1,8 @@
 package org.apache.kafka.controller;
 
 import io.twinlog.agent.broker.Private;
-import java.lang.reflect.Field;
 import io.twinlog.agent.controller.AgentFeature;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
