@@ -51,6 +51,14 @@ With that, erring towards crossing is harmless, so a prefix crosses unless it pr
 Salts make equal passwords look different, so the old warning fired for every provisioned user and could not block. Yet with really different passwords `check`
 passed and the applications were locked out. The writer's credential now replaces the standby's.
 
+## A login that comes before its user
+
+An application that started right after its user was made could dial the standby within the poll, and be refused for good. Holding the login there would block
+one of Kafka's network threads, and holding the answer in the controller would block all that a broker forwards. So the broker holds its answer until the other cluster has
+merged. ACLs are not held: tools create thousands of them one by one.
+
+This is not the [unexplained refusal](authorization.md#an-unexplained-login-failure) of an unchanged credential, whose cause is still not known.
+
 # The controller's share in the lease
 
 An isolated old writer acknowledged new, grown and deleted topics, and on a restart elected a stale replica, which destroyed the suffix. The controller held no lease.

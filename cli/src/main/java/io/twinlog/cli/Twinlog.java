@@ -48,6 +48,7 @@ public final class Twinlog {
             LostCommand.class,
             QuarantineCommands.class,
             VerifyCommand.class,
+            PermissionsCommand.class,
             ConsoleCommand.class,
             WitnessCommand.class,
             SandboxCommands.class,

@@ -8,6 +8,8 @@ import static org.apache.kafka.common.acl.AclPermissionType.DENY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.lab.sandbox.Security;
@@ -68,6 +70,7 @@ class PermissionsIT {
             setPassword(cluster, "stayer", cluster);
             add(cluster, acl("leaver", ALLOW, "pay-prod"));
         }
+        setPassword(WEST, "leftover", "secret");
         create(EAST, "pay-prod", "pii-prod");
         sandbox.link("--topics=.*-prod", "--groups=.*-prod");
     }
@@ -84,6 +87,23 @@ class PermissionsIT {
         eventually(() -> assertThat(logsIn(WEST, "stayer", EAST)).isTrue());
         assertThat(logsIn(WEST, "stayer", WEST)).isFalse();
         assertThat(logsIn(EAST, "stayer", EAST)).isTrue();
+    }
+
+    @Test
+    @Order(1)
+    void aUserThatOnlyTheStandbyHadIsNamed() throws Exception {
+        eventually(() -> assertThat(problem(WEST, "access-differs")).contains("leftover"));
+        deleteUser(WEST, "leftover");
+        eventually(() -> assertThat(problem(WEST, "access-differs")).isEmpty());
+    }
+
+    @Test
+    @Order(1)
+    void theStandbyHasAPasswordOnceItIsAcknowledged() throws Exception {
+        for (int user = 0; user < 10; user++) {
+            setPassword(EAST, "new" + user, "secret");
+            assertThat(users(WEST)).contains("new" + user);
+        }
     }
 
     @Test
@@ -136,7 +156,11 @@ class PermissionsIT {
         sandbox.awaitPromotable(WEST);
         deleteUser(EAST, "leaver");
         remove(EAST, acl("leaver", ALLOW, "pay-prod"));
-        sandbox.twinlog(WEST, "switchover");
+        var flip = CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "switchover"));
+        List<AclBinding> acknowledged = grantUntilRefused();
+        assertThat(acknowledged).isNotEmpty();
+        flip.get();
+        assertThat(acls(WEST)).containsAll(acknowledged);
         awaitCrossing(WEST);
 
         for (String cluster : BOTH) {
@@ -170,6 +194,24 @@ class PermissionsIT {
 
     @Test
     @Order(6)
+    void aRegionThatIsRestoredBringsNoUserBack() throws Exception {
+        setPassword(EAST, "fired", "secret");
+        sandbox.backup(WEST);
+        deleteUser(EAST, "fired");
+        awaitCrossing(EAST);
+        sandbox.isolate(WEST);
+        sandbox.restore(WEST);
+        sandbox.start(WEST);
+        eventually(() -> assertThat(users(WEST)).contains("fired"));
+
+        sandbox.heal(WEST);
+
+        eventually(() -> assertThat(users(WEST)).doesNotContain("fired"));
+        assertThat(users(EAST)).doesNotContain("fired");
+    }
+
+    @Test
+    @Order(7)
     void withLinksBothWaysEitherWriterChangesAndRevokes() throws Exception {
         sandbox.createLink("back", WEST, "--topics=.*-back", "--groups=.*-back");
         setPassword(WEST, "dave", "leaked");
@@ -179,6 +221,13 @@ class PermissionsIT {
         eventually(() -> assertThat(logsIn(WEST, "dave", "fresh")).isTrue());
         awaitCrossing(WEST);
         assertThat(logsIn(EAST, "dave", "leaked")).isFalse();
+        String east = sandbox.twinlog(EAST, "permissions").path("cluster_id").asText();
+        for (String cluster : BOTH) {
+            assertThat(sandbox.twinlog(cluster, "permissions").path("permissions"))
+                    .filteredOn(entry -> entry.path("key").path(0).asText().equals("dave"))
+                    .map(entry -> entry.path("owner").asText())
+                    .containsExactly(east);
+        }
         deleteUser(EAST, "dave");
         awaitCrossing(EAST);
         awaitCrossing(WEST);
@@ -189,7 +238,7 @@ class PermissionsIT {
     }
 
     @Test
-    @Order(7)
+    @Order(8)
     void oneMoreAclStoresOneMoreNote() throws Exception {
         add(
                 EAST,
@@ -220,10 +269,28 @@ class PermissionsIT {
         eventually(() -> assertThat(acls(Sandbox.other(from))).contains(marker));
     }
 
+    private static List<AclBinding> grantUntilRefused() throws Exception {
+        List<AclBinding> acknowledged = new ArrayList<>();
+        while (true) {
+            AclBinding next = acl("racer" + acknowledged.size(), ALLOW, "pay-prod");
+            try {
+                add(EAST, next);
+            } catch (ExecutionException e) {
+                assertThat(e).hasCauseInstanceOf(PolicyViolationException.class);
+                return acknowledged;
+            }
+            acknowledged.add(next);
+        }
+    }
+
     private static String pending(String cluster) {
+        return problem(cluster, "revocation-pending");
+    }
+
+    private static String problem(String cluster, String code) {
         StringBuilder texts = new StringBuilder();
         sandbox.run(cluster, "status", "--link=main").json().path("problems").forEach(problem -> {
-            if (problem.path("code").asText().equals("revocation-pending")) {
+            if (problem.path("code").asText().equals(code)) {
                 texts.append(problem.path("text").asText());
             }
         });

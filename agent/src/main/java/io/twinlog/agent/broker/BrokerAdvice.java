@@ -46,13 +46,17 @@ final class BrokerAdvice {
     }
 
     static final class Respond {
-        @Advice.OnMethodEnter
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
         @SuppressWarnings("UnusedVariable")
-        static void enter(
+        static boolean enter(
                 @Advice.This RequestChannel channel,
                 @Advice.Argument(0) Request request,
                 @Advice.Argument(value = 1, readOnly = false) AbstractResponse response) {
+            if (BrokerHooks.defer(channel, request, response)) {
+                return true;
+            }
             response = BrokerHooks.response(channel, request, response);
+            return false;
         }
     }
 }

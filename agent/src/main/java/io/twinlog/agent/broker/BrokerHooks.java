@@ -52,6 +52,11 @@ public final class BrokerHooks {
         return Objects.requireNonNull(broker).requests().intercept(request);
     }
 
+    public static boolean defer(RequestChannel channel, Request request, AbstractResponse response) {
+        Broker running = broker;
+        return running != null && running.requests().defer(channel, request, response);
+    }
+
     public static AbstractResponse response(RequestChannel channel, Request request, AbstractResponse response) {
         Broker running = broker;
         return running == null ? response : running.requests().rewrite(channel, request, response);

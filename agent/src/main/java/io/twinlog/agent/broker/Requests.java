@@ -1,5 +1,8 @@
 package io.twinlog.agent.broker;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.client.Carrier;
 import java.util.ArrayList;
@@ -25,6 +28,8 @@ public final class Requests {
     private final CallServer calls;
     private final Map<ApiKeys, List<Before>> before = new EnumMap<>(ApiKeys.class);
     private final Map<ApiKeys, List<After>> after = new EnumMap<>(ApiKeys.class);
+    private final Map<ApiKeys, Hold> holds = new EnumMap<>(ApiKeys.class);
+    private final Set<Request> released = ConcurrentHashMap.newKeySet();
 
     @FunctionalInterface
     public interface Before {
@@ -36,6 +41,12 @@ public final class Requests {
     public interface After {
         /** The response to send: the same, changed or not, or another. Runs for the interceptors' answers too. */
         AbstractResponse rewrite(Request request, AbstractResponse response);
+    }
+
+    @FunctionalInterface
+    public interface Hold {
+        /** The response is sent when this ends, however it does, so it must end soon. */
+        CompletableFuture<?> until(Request request, AbstractResponse response);
     }
 
     Requests(KafkaApis apis, CallServer calls) {
@@ -55,6 +66,11 @@ public final class Requests {
     /** Only while components are being made. */
     public void after(ApiKeys api, After interceptor) {
         after.computeIfAbsent(api, key -> new ArrayList<>()).add(interceptor);
+    }
+
+    /** Only while components are being made, and once for a request type. */
+    public void hold(ApiKeys api, Hold hold) {
+        holds.put(api, hold);
     }
 
     public void respond(Request request, AbstractResponse response) {
@@ -94,6 +110,19 @@ public final class Requests {
             fail(request, logged(request, e));
             return true;
         }
+    }
+
+    /** True if the response will be sent later, when it passes here again. */
+    boolean defer(RequestChannel channel, Request request, AbstractResponse response) {
+        Hold hold = holds.get(request.header().apiKey());
+        if (hold == null || channel != apis.requestChannel() || released.remove(request)) {
+            return false;
+        }
+        hold.until(request, response).whenComplete((done, failure) -> {
+            released.add(request);
+            respond(request, response);
+        });
+        return true;
     }
 
     AbstractResponse rewrite(RequestChannel channel, Request request, AbstractResponse original) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.core.sync.Names;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -184,6 +185,14 @@ final class PeerPermissions {
                     keyless.stream()
                             .map(entry -> local.permissions().get(entry.fingerprint()))
                             .anyMatch(ours -> ours == null || !ours.exists())));
+        }
+        List<String> leftovers = plan.onlyOnStandby(local.permissions(), theirs);
+        if (!leftovers.isEmpty()) {
+            found.add(new Problem(
+                    "access-differs",
+                    false,
+                    "Only the standby has " + Names.some(leftovers) + ", from before the link. A flip would give them to both clusters.",
+                    "Delete them on the standby, or exclude their principals from the link."));
         }
         return found;
     }

@@ -1,5 +1,10 @@
 package io.twinlog.agent.permissions;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
+import io.twinlog.core.permissions.MergePlan;
+import io.twinlog.core.permissions.Ownership;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -46,7 +51,9 @@ public final class Permissions implements Component {
         this.broker = broker;
         inventory = new Inventory(broker);
         broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call));
+        broker.calls().serveOnDriver(Ownership.ListPermissions.class, Access.READ, (call, caller) -> list(call));
         broker.health().register(this::report);
+        new NewPasswords(broker, this).register();
     }
 
     @Override
@@ -70,8 +77,30 @@ public final class Permissions implements Component {
     }
 
     /** Blocks until that revision of the other cluster's permissions, or a later one, is in force here. */
-    public void reach(Link link, UUID revision) {
-        peer(link.spec().peerClusterId()).reach(revision);
+    public void reach(String clusterId, UUID revision) {
+        peer(clusterId).reach(revision);
+    }
+
+    /** Blocks until this broker has all that its controller had committed. */
+    UUID committedRevision() {
+        change(new ControllerCalls.MergePermissions(List.of()));
+        return inventory.current().revision();
+    }
+
+    private Ownership.Owned list(Ownership.ListPermissions call) {
+        Inventory.Snapshot local = inventory.current();
+        List<Link> links = local.view().links();
+        List<Link> wanted = call.link() == null && !links.isEmpty() ? links : List.of(local.view().chosen(call.link()));
+        MergePlan scope = new MergePlan(links, local.staying(), Set.of(), Set.of());
+        List<Ownership> listed = new ArrayList<>();
+        for (Permission permission : local.permissions().values()) {
+            List<Link> covering = scope.covering(permission.entry());
+            if ((permission.exists() || permission.stamp().pending()) && !Collections.disjoint(covering, wanted)) {
+                listed.add(Ownership.of(permission, covering, broker.clusterId()));
+            }
+        }
+        listed.sort(Comparator.comparing((Ownership one) -> !one.pending()).thenComparing(Ownership::kind).thenComparing(one -> one.key().toString()));
+        return new Ownership.Owned(broker.clusterId(), listed);
     }
 
     static List<Link> linksWith(LinkView view, String clusterId) {

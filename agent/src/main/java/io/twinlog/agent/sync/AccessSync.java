@@ -50,7 +50,7 @@ final class AccessSync {
         Permissions permissions = broker.service(Permissions.class);
         List<Problem> problems = new ArrayList<>();
         if (writer.revision() != null && permissions.keepsStamps()) {
-            permissions.reach(link, writer.revision());
+            permissions.reach(link.spec().peerClusterId(), writer.revision());
         } else if (writer.entries() != null) {
             problems.addAll(copy(link, writer, writer.entries()));
         } else {

@@ -52,15 +52,31 @@ public final class MergePlan {
     }
 
     private Permission merged(Permission ours, Permission theirs, boolean ledgered) {
-        List<Boolean> mirrored = covering(ours.entry()).stream()
-                .map(link -> link.phase().mirrors() && peerWrites.contains(link.name()))
-                .toList();
+        List<Boolean> mirrored = mirrored(ours);
         if (mirrored.isEmpty()) {
             Stamp stamp = ours.stamp();
             return ours.with(ours.value(), new Stamp(stamp.changed(), stamp.imported(), false));
         }
         Merge.Standing writing = mirrored.contains(true) ? Merge.Standing.BOTH : Merge.Standing.WRITER;
         return Merge.of(ours, theirs, mirrored.get(0) ? Merge.Standing.STANDBY : writing, ledgered);
+    }
+
+    /** The grants and users that the writer has never had, or lost before it was linked. */
+    public List<String> onlyOnStandby(Map<String, Permission> local, Map<String, Permission> peer) {
+        return local.entrySet().stream()
+                .filter(ours -> !peer.containsKey(ours.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(ours -> ours.stamp().changed().isEmpty() && ours.with(null, Stamp.NONE).restricts() && ours.exists())
+                .filter(ours -> Set.copyOf(mirrored(ours)).equals(Set.of(true)))
+                .map(Permission::toString)
+                .toList();
+    }
+
+    /** For each link that covers it, whether this cluster takes it from the other. */
+    private List<Boolean> mirrored(Permission permission) {
+        return covering(permission.entry()).stream()
+                .map(link -> link.phase().mirrors() && peerWrites.contains(link.name()))
+                .toList();
     }
 
     public List<Link> covering(AccessEntry entry) {

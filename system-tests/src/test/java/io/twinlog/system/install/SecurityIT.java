@@ -70,6 +70,7 @@ class SecurityIT {
     private static final List<String> LOOKING = List.of(
             "ListLinks",
             "DescribeLink",
+            "ListPermissions",
             "Status",
             "FollowFlip",
             "ReadHistory",
