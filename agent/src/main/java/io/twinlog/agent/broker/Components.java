@@ -4,6 +4,8 @@ import io.twinlog.agent.fence.Fence;
 import io.twinlog.agent.fence.SuffixAnswers;
 import io.twinlog.agent.fence.UncutPartitions;
 import io.twinlog.agent.follow.Following;
+import io.twinlog.agent.links.LinkGuards;
+import io.twinlog.agent.links.Naming;
 import io.twinlog.agent.point.RecoveryPoints;
 import io.twinlog.agent.producers.Codecs;
 import io.twinlog.agent.producers.Handover;
@@ -49,6 +51,8 @@ final class Components {
         all.add(new io.twinlog.agent.groups.Groups(broker));
 
         // Topic sync, upgrades and status.
+        all.add(new Naming(broker));
+        all.add(new LinkGuards(broker));
         all.add(new io.twinlog.agent.permissions.Permissions(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));
