@@ -1,14 +1,14 @@
 package io.twinlog.agent.broker;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.client.Carrier;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import kafka.network.RequestChannel;
 import kafka.server.KafkaApis;
 import org.apache.kafka.common.protocol.ApiKeys;

@@ -50,7 +50,10 @@ final class NewPasswords {
 
     private CompletableFuture<?> crossed(Request request, AbstractResponse response) {
         boolean isSet = response.errorCounts().containsKey(Errors.NONE)
-                && !request.body(AlterUserScramCredentialsRequest.class).data().upsertions().isEmpty();
+                && !request.body(AlterUserScramCredentialsRequest.class)
+                        .data()
+                        .upsertions()
+                        .isEmpty();
         return isSet && permissions.keepsStamps()
                 ? broker.network().call(Address.DRIVER, new SharePermissions(), PATIENCE)
                 : CompletableFuture.completedFuture(Done.DONE);

@@ -1,6 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.core.sync.Names;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -16,6 +15,7 @@ import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Update;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -191,7 +191,8 @@ final class PeerPermissions {
             found.add(new Problem(
                     "access-differs",
                     false,
-                    "Only the standby has " + Names.some(leftovers) + ", from before the link. A flip would give them to both clusters.",
+                    "Only the standby has " + Names.some(leftovers)
+                            + ", from before the link. A flip would give them to both clusters.",
                     "Delete them on the standby, or exclude their principals from the link."));
         }
         return found;

@@ -1,10 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
-import io.twinlog.core.permissions.MergePlan;
-import io.twinlog.core.permissions.Ownership;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -17,11 +12,16 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.permissions.MergePlan;
+import io.twinlog.core.permissions.Ownership;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.AccessScope;
 import io.twinlog.core.sync.Names;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,7 +90,9 @@ public final class Permissions implements Component {
     private Ownership.Owned list(Ownership.ListPermissions call) {
         Inventory.Snapshot local = inventory.current();
         List<Link> links = local.view().links();
-        List<Link> wanted = call.link() == null && !links.isEmpty() ? links : List.of(local.view().chosen(call.link()));
+        List<Link> wanted = call.link() == null && !links.isEmpty()
+                ? links
+                : List.of(local.view().chosen(call.link()));
         MergePlan scope = new MergePlan(links, local.staying(), Set.of(), Set.of());
         List<Ownership> listed = new ArrayList<>();
         for (Permission permission : local.permissions().values()) {
@@ -99,7 +101,9 @@ public final class Permissions implements Component {
                 listed.add(Ownership.of(permission, covering, broker.clusterId()));
             }
         }
-        listed.sort(Comparator.comparing((Ownership one) -> !one.pending()).thenComparing(Ownership::kind).thenComparing(one -> one.key().toString()));
+        listed.sort(Comparator.comparing((Ownership one) -> !one.pending())
+                .thenComparing(Ownership::kind)
+                .thenComparing(one -> one.key().toString()));
         return new Ownership.Owned(broker.clusterId(), listed);
     }
 

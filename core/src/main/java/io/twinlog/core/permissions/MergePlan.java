@@ -66,7 +66,9 @@ public final class MergePlan {
         return local.entrySet().stream()
                 .filter(ours -> !peer.containsKey(ours.getKey()))
                 .map(Map.Entry::getValue)
-                .filter(ours -> ours.stamp().changed().isEmpty() && ours.with(null, Stamp.NONE).restricts() && ours.exists())
+                .filter(ours -> ours.stamp().changed().isEmpty()
+                        && ours.with(null, Stamp.NONE).restricts()
+                        && ours.exists())
                 .filter(ours -> Set.copyOf(mirrored(ours)).equals(Set.of(true)))
                 .map(Permission::toString)
                 .toList();

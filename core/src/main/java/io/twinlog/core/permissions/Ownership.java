@@ -32,6 +32,7 @@ public record Ownership(
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .orElse(writers.get(0));
-        return new Ownership(permission.kind(), permission.key(), owner, permission.exists(), stamp.pending(), stamp.imported());
+        return new Ownership(
+                permission.kind(), permission.key(), owner, permission.exists(), stamp.pending(), stamp.imported());
     }
 }
