@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.mirror.Activity;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -38,6 +39,7 @@ final class Copy {
     final int serial = SERIALS.getAndIncrement();
 
     final Detour detour = new Detour();
+    final Activity activity = new Activity(System.nanoTime());
 
     private final LinkMirror owner;
     private volatile State state = State.WAITING;

@@ -21,6 +21,12 @@ final class Feeds {
     /** Every recovery point and group offset waits for the shadows, so on a busy line they queue behind no records. */
     private static final int SHADOW_LANE = -1;
 
+    /** Partitions that seldom get records wait there in long polls, and the busy lanes' requests need not walk them. */
+    private static final int QUIET_LANE = -2;
+
+    /** Fewer are not worth a connection. */
+    private static final int QUIET_PARTITIONS = 100;
+
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -44,7 +50,11 @@ final class Feeds {
     private boolean stopped;
 
     /** @param source the writer's broker */
-    record Lane(int source, boolean forBacklog, int number) {}
+    record Lane(int source, boolean forBacklog, int number) {
+        boolean isQuiet() {
+            return number == QUIET_LANE;
+        }
+    }
 
     Feeds(LinkMirror owner, Throttle throttle) {
         this.owner = owner;
@@ -98,6 +108,7 @@ final class Feeds {
         boolean busy = width > 1
                 || !away.isEmpty()
                 || taps.stream().anyMatch(tap -> tap.feed().isCongested());
+        Set<Copy> quiet = quiet(taps, nowNanos);
         boolean settled = true;
         for (Tap tap : taps) {
             Copy copy = tap.copy();
@@ -107,6 +118,8 @@ final class Feeds {
                 lane = new Lane(source, false, SHADOW_LANE);
             } else if (away.contains(copy) && backlog > 0) {
                 lane = new Lane(source, true, Math.floorMod(copy.serial, backlog));
+            } else if (quiet.contains(copy)) {
+                lane = new Lane(source, false, QUIET_LANE);
             } else {
                 lane = new Lane(source, false, Math.floorMod(copy.serial, level));
             }
@@ -121,6 +134,15 @@ final class Feeds {
             settled &= !moves && !from.hasBacklog();
         }
         return settled;
+    }
+
+    private static Set<Copy> quiet(List<Tap> taps, long nowNanos) {
+        Set<Copy> quiet = taps.stream()
+                .map(Tap::copy)
+                .filter(copy -> copy.shadow == null && copy.activity.isQuiet(nowNanos) && !copy.isBehind())
+                .collect(Collectors.toSet());
+        boolean open = taps.stream().anyMatch(tap -> tap.feed().lane().isQuiet());
+        return open || quiet.size() >= QUIET_PARTITIONS ? quiet : Set.of();
     }
 
     private static boolean isAway(Tap tap, long nowNanos) {

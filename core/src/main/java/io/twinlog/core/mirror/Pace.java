@@ -8,6 +8,9 @@ public final class Pace {
     /** So many bytes take about as long as one more partition. */
     private static final int BYTES_A_PARTITION = 32 << 10;
 
+    /** And so do this many partitions of the session that have nothing. */
+    private static final int WALKED_A_PARTITION = 32;
+
     private static final int LIGHT = 12;
     private static final int MODERATE = 32;
     private static final double SMOOTHING = 0.1;
@@ -23,9 +26,9 @@ public final class Pace {
     }
 
     /** @param leftBehind whether the answer had no room for all that the source has */
-    public void answered(int partitions, int bytes, boolean leftBehind) {
+    public void answered(int session, int partitions, int bytes, boolean leftBehind) {
         backlog = leftBehind;
-        load += SMOOTHING * (partitions + (double) bytes / BYTES_A_PARTITION - load);
+        load += SMOOTHING * (partitions + (double) bytes / BYTES_A_PARTITION + (double) session / WALKED_A_PARTITION - load);
     }
 
     /** The requests in one interval, which share its bytes. */

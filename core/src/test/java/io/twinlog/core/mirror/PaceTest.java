@@ -8,6 +8,7 @@ class PaceTest {
     private static final long MS = 1_000_000;
 
     private final Pace pace = new Pace(20 * MS);
+    private int session = 200;
 
     @Test
     void lightTrafficIsAskedForMoreOftenAndStillFillsTheRoundTrip() {
@@ -26,6 +27,13 @@ class PaceTest {
     }
 
     @Test
+    void soDoesALargeSessionSinceEachRequestWalksIt() {
+        session = 3_000;
+        answer(1, 1_000, false);
+        assertThat(pace.requests()).isEqualTo(1);
+    }
+
+    @Test
     void aBacklogNeverWaitsAndHasFewLargeRequests() {
         answer(1, 1_000, true);
         assertThat(pace.dueAfter(41 * MS)).isEqualTo(41 * MS);
@@ -35,7 +43,7 @@ class PaceTest {
 
     private void answer(int partitions, int bytes, boolean leftBehind) {
         for (int i = 0; i < 100; i++) {
-            pace.answered(partitions, bytes, leftBehind);
+            pace.answered(session, partitions, bytes, leftBehind);
         }
     }
 }
