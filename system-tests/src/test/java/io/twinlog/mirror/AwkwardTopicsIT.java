@@ -5,6 +5,7 @@ import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.kafka.clients.admin.NewTopic;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -162,6 +163,36 @@ class AwkwardTopicsIT {
 
     @Test
     @Order(6)
+    void quietPartitionsGetAConnectionOfTheirOwnAndStillFollow() {
+        long before = connections();
+        east.admin(admin -> admin.createTopics(List.of(new NewTopic("pay-quiet", 120, (short) 1))).all());
+        TopicPartition quiet = new TopicPartition("pay-quiet", 77);
+        eventually().until(() -> connections() > before);
+
+        east.write(quiet, numbered("stray", 1));
+        eventually().untilAsserted(() -> assertThat(west.read(quiet)).hasSize(1));
+        fill(quiet, 20_000);
+        eventually().until(() -> west.offset(quiet, OffsetSpec.latest()) == 20_001);
+    }
+
+    @Test
+    @Order(7)
+    void theRestSwitchesOverOnceAFirstCopyIsTakenOut() {
+        fill(east.create("slow", Map.of(), 101), 30_000);
+        east.twinlog("link", "alter", "--topics", "pay.*|slow", "--throttle", "300KB");
+        eventually().until(() -> sandbox.run("west", "check").stdout().contains("first-copy"));
+        assertThatThrownBy(() -> west.twinlog("switchover")).hasMessageContainingAll("first copy", "--exclude-topics");
+
+        east.twinlog("link", "alter", "--exclude-topics", "slow", "--drop-in-use");
+        west.twinlog("switchover");
+
+        sandbox.awaitPromotable("east");
+        east.twinlog("switchover");
+        sandbox.awaitPromotable("west");
+    }
+
+    @Test
+    @Order(8)
     void aFirstCopyShowsItsProgressAndHoldsUpNoFailover() {
         east.create("big", Map.of(), 101);
         fill(BIG, 60_000);
@@ -178,7 +209,6 @@ class AwkwardTopicsIT {
             assertThat(figures.path("first_copy_left_ms").asLong()).isBetween(60_000L, 600_000L);
         });
         assertThat(sandbox.run("west", "check").stdout()).contains("first-copy");
-        assertThatThrownBy(() -> west.twinlog("switchover")).hasMessageContainingAll("first copy", "--exclude-topics");
         try (var producer = east.producer(Map.of("transactional.id", "teller"))) {
             producer.initTransactions();
             producer.beginTransaction();
@@ -198,7 +228,7 @@ class AwkwardTopicsIT {
     }
 
     @Test
-    @Order(7)
+    @Order(9)
     void aBatchLargerThanAnyOfTheQuarantinesGoesThroughIt() throws IOException {
         sandbox.heal("east");
         east.twinlog("rejoin");
@@ -208,6 +238,10 @@ class AwkwardTopicsIT {
                 .stdout();
         assertThat(exported.contains(Base64.getEncoder().encodeToString(Utils.utf8("y".repeat(70_000_000)))))
                 .isTrue();
+    }
+
+    private static long connections() {
+        return west.twinlog("status").path("figures").path("mirror_connections").asLong();
     }
 
     private static long shadowedOffsets() {
@@ -220,7 +254,7 @@ class AwkwardTopicsIT {
     private static void fill(TopicPartition partition, int records) {
         try (var producer = east.producer(Map.of())) {
             for (int i = 0; i < records; i++) {
-                producer.send(new ProducerRecord<>(partition.topic(), "k", "z".repeat(1_000)));
+                producer.send(new ProducerRecord<>(partition.topic(), partition.partition(), "k", "z".repeat(1_000)));
             }
         }
     }

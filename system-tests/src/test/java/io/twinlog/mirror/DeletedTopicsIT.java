@@ -206,6 +206,29 @@ class DeletedTopicsIT {
         assertThat(west.reported("deletion", RESTORED)).hasSize(1);
     }
 
+    @Test
+    @Order(8)
+    void aWriterRestoredFromABackupDeletesNothingUntilThatIsAccepted() {
+        sandbox.awaitPromotable("west");
+        sandbox.stop("east");
+        sandbox.backup("east");
+        sandbox.start("east");
+        east.awaitInSync();
+        TopicPartition newer = east.create("newer", Map.of(), 101, 102, 103);
+        east.write(newer, OLD);
+        eventually().untilAsserted(() -> assertThat(west.read(newer)).isEqualTo(OLD));
+        sandbox.kill("east");
+
+        sandbox.restore("east");
+        sandbox.start("east");
+
+        eventually().untilAsserted(() -> assertThat(west.twinlog("status").findValuesAsText("code"))
+                .contains("writer-restored", "topic-deleted"));
+        assertThat(west.read(newer)).isEqualTo(OLD);
+        east.twinlog("link", "accept-restore");
+        eventually().untilAsserted(() -> assertThat(west.reported("deletion", newer)).containsExactly("0-50"));
+    }
+
     private static void delete(Site site, String topic) {
         site.admin(admin -> admin.deleteTopics(List.of(topic)).all());
     }
