@@ -1,5 +1,7 @@
 package io.twinlog.agent.records;
 
+import org.apache.kafka.common.utils.Utils;
+import java.nio.channels.FileChannel;
 import io.twinlog.core.call.Quarantined.Piece;
 import io.twinlog.core.store.Packet;
 import java.io.IOException;
@@ -93,7 +95,7 @@ final class Attempt {
                 if (part.limit() < room) {
                     throw new IllegalStateException(log.topicPartition() + " was truncated while it was saved");
                 }
-                store(log, part.array());
+                store(log.topicPartition().topic(), part.array());
             } finally {
                 memory.release(room);
             }
@@ -105,13 +107,32 @@ final class Attempt {
         next = after;
     }
 
-    private void store(UnifiedLog log, byte[] part) {
-        Piece piece = new Piece(id, log.topicPartition().topic(), part);
+    /** Blocks until all of it is replicated. One range is stored at a time, so it takes one piece of memory. */
+    synchronized void copy(String topic, HeldFiles.Contents held) {
+        long before = 0;
+        for (HeldFiles.Part part : held.parts()) {
+            try (FileChannel file = FileChannel.open(part.file())) {
+                while (bytes < before + part.bytes()) {
+                    ByteBuffer piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, before + part.bytes() - bytes));
+                    Utils.readFullyOrFail(file, piece, bytes - before, id);
+                    store(topic, piece.array());
+                    bytes += piece.capacity();
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            before += part.bytes();
+        }
+        records = held.records();
+    }
+
+    private void store(String topic, byte[] part) {
+        Piece piece = new Piece(id, topic, part);
         offsets.add(pieces.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), Packet.write(piece))));
     }
 
     /** Batches from before Kafka 0.11 do not say. */
-    private static int count(RecordBatch batch) {
+    static int count(RecordBatch batch) {
         return batch.isControlBatch() ? 0 : Objects.requireNonNullElse(batch.countOrNull(), 1);
     }
 
@@ -128,7 +149,7 @@ final class Attempt {
             }
         }
         if (size > 0) {
-            store(log, Arrays.copyOf(read, size));
+            store(log.topicPartition().topic(), Arrays.copyOf(read, size));
         }
         records += count;
         bytes += size;

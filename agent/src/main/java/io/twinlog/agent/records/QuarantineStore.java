@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -56,6 +57,7 @@ final class QuarantineStore implements Quarantine {
     private final ProducerNotes producers;
     private final QuarantineEvents events;
     private final JournalSection<Saved> ranges;
+    final HeldRanges held;
 
     /** The saves that have failed or are under way, by their range's ID and the partition's leader epoch. */
     private final Map<String, Attempt> attempts = new ConcurrentHashMap<>();
@@ -70,12 +72,15 @@ final class QuarantineStore implements Quarantine {
         this.pieces = pieces;
         this.index = index;
         ranges = index.section(INDEX, Saved.class);
+        held = new HeldRanges(broker, index, id -> ranges.get(id).isPresent(), this::store);
         CallServer calls = broker.calls();
         calls.serve(
                 Quarantined.ListQuarantine.class,
                 Access.READ,
-                (call, caller) -> new Listing(
-                        all(saved -> call.link() == null || saved.link().equals(call.link()))));
+                (call, caller) -> {
+                    held.awaitStored();
+                    return new Listing(all(saved -> call.link() == null || saved.link().equals(call.link())));
+                });
         calls.serve(Quarantined.LocatePieces.class, Access.READ, (call, caller) -> locate(caller));
         calls.serve(Quarantined.ReadQuarantine.class, Access.READ, this::read);
         calls.serve(
@@ -112,6 +117,9 @@ final class QuarantineStore implements Quarantine {
         }
         UUID topicId = LinkView.id(log.topicId().orElseThrow());
         String id = id(topicId, range, log);
+        if (parts == null && ranges.get(id).isEmpty() && held.hold(link, id, log, range)) {
+            return range;
+        }
         // Under another leader in between, the range may have been saved and purged, with this attempt's pieces.
         var partition = broker.view().image().topics().getPartition(LinkView.kafkaId(topicId), source.partition());
         String attemptKey = id + "/" + (partition == null ? -1 : partition.leaderEpoch);
@@ -139,6 +147,30 @@ final class QuarantineStore implements Quarantine {
         index.put(INDEX + id, saved.droppedIn(link));
         attempts.remove(attemptKey);
         return range;
+    }
+
+    private void store(HeldRanges.Held range, HeldFiles.Contents contents) {
+        Suffix suffix = range.range();
+        int storePartition = Math.floorMod(range.id().hashCode(), pieces.partitions());
+        Attempt attempt = attempts.computeIfAbsent(
+                range.key().toString(), absent -> new Attempt(range.id(), pieces, memory, storePartition, suffix.suffixStart()));
+        attempt.copy(suffix.topic(), contents);
+        index.put(
+                INDEX + range.id(),
+                new Saved(
+                        range.id(),
+                        range.link(),
+                        range.generation(),
+                        System.currentTimeMillis(),
+                        range.topicId(),
+                        suffix,
+                        attempt.records,
+                        attempt.bytes,
+                        storePartition,
+                        attempt.offsets,
+                        null,
+                        null));
+        attempts.remove(range.key().toString());
     }
 
     @Override
@@ -171,8 +203,15 @@ final class QuarantineStore implements Quarantine {
 
     @Override
     public List<Suffix> saved(String link, int generation) {
-        return all(saved -> saved.link().equals(link) && saved.generation() == generation).stream()
-                .map(Saved::range)
+        // In this order, since a range that is stored in between is then in both.
+        List<Suffix> onTheirWay = held.all().stream()
+                .filter(range -> range.link().equals(link) && range.generation() == generation)
+                .map(HeldRanges.Held::range)
+                .toList();
+        return Stream.concat(
+                        all(saved -> saved.link().equals(link) && saved.generation() == generation).stream().map(Saved::range),
+                        onTheirWay.stream())
+                .distinct()
                 .filter(range -> range.suffixStart() < range.suffixEnd())
                 .toList();
     }

@@ -25,6 +25,7 @@ public final class RecordKeeper implements Component, History {
     private final List<OwnTopic> topics;
     private final Journal journal;
     private final Leftovers leftovers;
+    private final QuarantineStore store;
     private final SyncClock creation = new SyncClock("history and quarantine", System::nanoTime);
 
     public RecordKeeper(Broker broker) {
@@ -38,7 +39,8 @@ public final class RecordKeeper implements Component, History {
         broker.provide(History.class, this);
         ProducerNotes producers = new ProducerNotes(broker, journal);
         broker.provide(ProducerNotes.class, producers);
-        broker.provide(Quarantine.class, new QuarantineStore(broker, quarantine, journal, leftovers, producers));
+        store = new QuarantineStore(broker, quarantine, journal, leftovers, producers);
+        broker.provide(Quarantine.class, store);
         broker.calls()
                 .serve(
                         Operator.ReadHistory.class,
@@ -63,6 +65,7 @@ public final class RecordKeeper implements Component, History {
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
         broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);
+        broker.threads().repeat("held", HeldRanges.EVERY, store.held::tend);
         broker.threads().repeat("history", Trimmer.EVERY, new Trimmer(broker, journal)::trim);
     }
 

@@ -1,0 +1,98 @@
+package io.twinlog.mirror;
+
+import static io.twinlog.mirror.Site.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.core.store.Json;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Much lies beyond the recovery point at a failover. It reaches the quarantine afterwards, even without its leader. */
+class LargeCutIT {
+    private static final String PADDING = "x".repeat(500_000);
+
+    @Test
+    void theReplicasHoldALargeSuffixAndAnotherStoresItWhenTheLeaderDies(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions())) {
+            Site east = new Site(sandbox, "east");
+            Site west = new Site(sandbox, "west");
+            TopicPartition wide = east.create("wide", Map.of(), 102, 101, 103);
+            TopicPartition lone = east.create("lone", Map.of("min.insync.replicas", "1"), 103);
+            east.write(wide, List.of("kept=1"));
+            east.write(lone, List.of("kept=1"));
+            eventually().until(() -> west.read(wide).size() == 1 && west.read(lone).size() == 1);
+            eventually().until(() -> !sandbox.run("west", "check").stdout().contains("unprotected"));
+            int absent = west.describe(lone).leader().id();
+            sandbox.stop("west/" + absent);
+            int leader = west.describe(wide).leader().id();
+            int follower = Stream.of(201, 202, 203).filter(id -> id != absent && id != leader).findFirst().orElseThrow();
+            try (var producer = east.producer(Map.of("transactional.id", "held-back"))) {
+                producer.initTransactions();
+                producer.beginTransaction();
+                Site.send(producer, wide, "torn=1");
+                Site.send(producer, lone, "torn=1");
+                producer.commitTransaction();
+            }
+            int[] written = {0};
+            try (var producer = east.producer(Map.of())) {
+                Runnable more = () -> Stream.generate(() -> written[0]++ + "=" + PADDING)
+                        .limit(4)
+                        .forEach(record -> Site.send(producer, wide, record));
+                eventually().until(() -> {
+                    more.run();
+                    return segments(west, wide, leader) > 1 && segments(west, wide, follower) > 1;
+                });
+                more.run();
+            }
+            long size = bytes(east.replica(wide, 102).folder(), ".log");
+            eventually().until(() -> bytes(west.replica(wide, follower).folder(), ".log") == size);
+            sandbox.kill("east");
+
+            JsonNode report = west.twinlog("failover");
+            sandbox.kill("west/" + leader);
+
+            assertThat(report.findValuesAsText("suffix_end")).contains(String.valueOf(written[0] + 3));
+            assertThat(bytes(Path.of(west.broker(follower).logDir()), "twinlog-held"))
+                    .isGreaterThan((long) written[0] * PADDING.length());
+            sandbox.start("west/" + absent);
+            eventually().untilAsserted(() -> assertThat(west.read(wide)).containsExactly("kept=1"));
+            eventually().untilAsserted(() -> assertThat(west.quarantined(wide)).containsExactly("2-" + (written[0] + 3)));
+            List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide").stdout().lines().toList();
+            JsonNode records = Json.TEXT.readTree("[" + String.join(",", exported) + "]");
+            assertThat(records.findValuesAsText("key").stream().map(LargeCutIT::decoded))
+                    .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1).limit(written[0]).map(String::valueOf).toList());
+            assertThat(records.findValuesAsText("value").stream().map(LargeCutIT::decoded).allMatch(PADDING::equals)).isTrue();
+            eventually().until(() -> bytes(Path.of(west.broker(follower).logDir()), "twinlog-held") == 0);
+        }
+    }
+
+    private static String decoded(String base64) {
+        return Utils.utf8(Base64.getDecoder().decode(base64));
+    }
+
+    private static long segments(Site site, TopicPartition partition, int broker) {
+        return files(site.replica(partition, broker).folder(), ".log").count();
+    }
+
+    private static long bytes(Path folder, String named) {
+        return files(folder, named).mapToLong(File::length).sum();
+    }
+
+    private static Stream<File> files(Path folder, String named) {
+        return Stream.of(folder.toFile().listFiles()).filter(file -> file.getName().contains(named));
+    }
+}
