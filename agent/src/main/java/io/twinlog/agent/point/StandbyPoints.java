@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import java.security.SecureRandom;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
 final class StandbyPoints {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyPoints.class);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
+    private static final SecureRandom NAMES = new SecureRandom();
     private static final long SLOW_MS = 500;
     private static final Duration STEP_LIMIT = Duration.ofSeconds(3);
 
@@ -325,7 +327,7 @@ final class StandbyPoints {
 
         @Override
         public String newName() {
-            return UUID.randomUUID().toString();
+            return Long.toUnsignedString(NAMES.nextLong(), Character.MAX_RADIX);
         }
     }
 }

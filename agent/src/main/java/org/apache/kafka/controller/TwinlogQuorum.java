@@ -1,5 +1,6 @@
 package org.apache.kafka.controller;
 
+import io.twinlog.agent.controller.QuietReplays;
 import io.twinlog.agent.broker.Private;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ public final class TwinlogQuorum {
         this.features = field("featureControl", FeatureControlManager.class);
         this.producerIds = field("producerIdControlManager", ProducerIdControlManager.class);
         this.raft = field("raftClient", RaftClient.class);
+        QuietReplays.install(controller.configurationControl());
     }
 
     private <T> T field(String name, Class<T> type) {

@@ -289,7 +289,7 @@ final class PointFinder {
             interval = keepsAny || !leftOutSince.isEmpty()
                     ? Collections.max(List.of(BUSY_INTERVAL, PAUSE_PER_ENTRY.multipliedBy(entries)))
                     : PointFollower.INTERVAL;
-            marks.entrySet().removeIf(each -> !(keepsAny && Layout.isLog(each.getKey())) && !moves(each));
+            marks.entrySet().removeIf(each -> !moves(each, keepsAny));
             behind.keySet().removeIf(lane -> !marks.containsKey(Lanes.logOf(lane)));
             if (marks.isEmpty() || behind.size() > PendingPoints.MAX_LANES) {
                 return CompletableFuture.completedFuture(null);
@@ -304,8 +304,9 @@ final class PointFinder {
                     .thenAcceptAsync(committed -> {}, standby.loop());
         }
 
-        private boolean moves(Map.Entry<PartitionId, Mark> next) {
-            Mark stored = Layout.isLog(next.getKey()) && swept.contains(next.getKey())
+        /** A lane moves only in a piece that has the mark of its log. */
+        private boolean moves(Map.Entry<PartitionId, Mark> next, boolean keepsAny) {
+            Mark stored = Layout.isLog(next.getKey()) && (keepsAny || swept.contains(next.getKey()))
                     ? point.markOfAllLanes(next.getKey())
                     : point.mark(next.getKey());
             return stored == null || !stored.reaches(next.getValue());
