@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The standby's side of one coordinator: streams the writer's offsets into it for one generation. For one thread. */
 final class Following {
-    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration POLL = Duration.ofSeconds(1);
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Coordinator coordinator;

@@ -130,6 +130,11 @@ public final class GroupLedger<R> {
         return (overflowed && decided.isEmpty()) || !heldBack.keySet().containsAll(overflowedProducers);
     }
 
+    /** Whether some commit may come to count without another record. */
+    public boolean hasWaiting() {
+        return !decided.isEmpty() || !heldBack.isEmpty() || !withheld.isEmpty();
+    }
+
     /** The groups whose offsets have changed since the last call. */
     public Set<String> takeChanged() {
         Set<String> taken = changed;
