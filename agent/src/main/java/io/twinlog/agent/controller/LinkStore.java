@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.point.StoredPoint;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -117,6 +118,10 @@ final class LinkStore {
             serving.linked(next, batch);
         }
         ownGrants.committed(commit);
+        if (commit.attachments().keySet().stream().anyMatch(name -> name.startsWith(StoredPoint.KEY_PREFIX))) {
+            // Kafka's linger would be a sixth of the point's age, and there is nothing to batch it with.
+            log.hurry();
+        }
         return new Store.Committed(true, next);
     }
 
