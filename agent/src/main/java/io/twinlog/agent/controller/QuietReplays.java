@@ -10,11 +10,12 @@ import org.slf4j.Logger;
 
 /** Keeps Kafka from logging a line for each piece of Twinlog's state, which would be hundreds of megabytes a day. */
 public final class QuietReplays {
+    private static final Field LOG = Private.field(ConfigurationControlManager.class, "log");
+
     private QuietReplays() {}
 
     public static void install(ConfigurationControlManager settings) {
-        Field field = Private.field(ConfigurationControlManager.class, "log");
-        Logger stock = (Logger) Private.run(() -> field.get(settings));
+        Logger stock = (Logger) Private.run(() -> LOG.get(settings));
         Object quiet = Proxy.newProxyInstance(
                 Logger.class.getClassLoader(),
                 new Class<?>[] {Logger.class},
@@ -22,7 +23,7 @@ public final class QuietReplays {
                         ? null
                         : Private.run(() -> method.invoke(stock, arguments)));
         Private.run(() -> {
-            field.set(settings, quiet);
+            LOG.set(settings, quiet);
             return quiet;
         });
     }
