@@ -1,5 +1,9 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
+import io.twinlog.core.call.Address;
+import io.twinlog.agent.call.Access;
+import java.time.Duration;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
@@ -26,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What this broker has heard from the standby's driver, or found stored. What was once safe stays so. */
 final class SafeEffects implements Effects {
+    private static final Duration RECALL_LIMIT = Duration.ofSeconds(3);
+
     private record Heard(Source source, Map<PartitionId, Mark> offsets, Positions starts) {}
 
     private record Kept(Source source, long untilNanos) {}
@@ -39,6 +45,18 @@ final class SafeEffects implements Effects {
 
     SafeEffects(Broker broker) {
         this.broker = broker;
+        broker.calls().serve(RecallKeptUntil.class, Access.NODE, (call, caller) -> keptUntil(call.source()));
+    }
+
+    /** For a new driver, which may have restarted, and cannot ask a dead writer. */
+    void recall(Link link) {
+        Source source = followed(link);
+        long askedNanos = System.nanoTime();
+        for (int id : broker.liveBrokers()) {
+            broker.network()
+                    .call(new Address.Broker(id), new RecallKeptUntil(source), RECALL_LIMIT)
+                    .thenAccept(known -> keep(source, askedNanos, known.ageMs()));
+        }
     }
 
     void hear(Source source, Safe safe) {
@@ -48,10 +66,7 @@ final class SafeEffects implements Effects {
             safe.offsets().byPartition().forEach((log, mark) -> offsets.merge(log, mark, Mark::max));
             return new Heard(source, offsets, safe.starts());
         });
-        Long ageMs = safe.keptAgeMs();
-        if (ageMs != null) {
-            keep(new Kept(source, System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs)));
-        }
+        keep(source, System.nanoTime(), safe.keptAgeMs());
     }
 
     /** Takes in what this broker has found as the driver. */
@@ -62,12 +77,22 @@ final class SafeEffects implements Effects {
     }
 
     KeptUntil keptUntil(Link link) {
-        Kept last = kept.get(link.name());
-        if (last == null || !last.source().equals(followed(link))) {
+        return keptUntil(followed(link));
+    }
+
+    private KeptUntil keptUntil(Source source) {
+        Kept last = kept.get(source.link());
+        if (last == null || !last.source().equals(source)) {
             return KeptUntil.UNKNOWN;
         }
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last.untilNanos()) + 1;
         return new KeptUntil(ageMs, System.currentTimeMillis() - ageMs);
+    }
+
+    private void keep(Source source, long nanos, @Nullable Long ageMs) {
+        if (ageMs != null) {
+            keep(new Kept(source, nanos - TimeUnit.MILLISECONDS.toNanos(ageMs)));
+        }
     }
 
     private void keep(Kept next) {

@@ -123,6 +123,9 @@ final class StandbyPoints {
             following.put(link.spec().id(), now);
             now.points.start();
             now.beats.run();
+            if (now.speaksBeats()) {
+                effects.recall(link);
+            }
         }
         return now;
     }

@@ -30,6 +30,9 @@ public interface BeatCalls {
         }
     }
 
+    /** From a new driver of the standby to each of its brokers: what did an earlier one say? */
+    record RecallKeptUntil(Source source) implements Call<KeptUntil> {}
+
     /** To a broker of the writer. */
     record ReportWritten(Source source, @Nullable Long after) implements Call<Report> {}
 
