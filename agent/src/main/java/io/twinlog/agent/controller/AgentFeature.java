@@ -12,11 +12,13 @@ import java.util.Optional;
 import org.apache.kafka.common.feature.Features;
 import org.apache.kafka.common.feature.SupportedVersionRange;
 import org.apache.kafka.common.metadata.FeatureLevelRecord;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.VersionRange;
+import org.apache.kafka.raft.RaftClient;
 
 /**
  * The feature level that is the cluster's protocol version for as long as it has a link. Kafka keeps out every node that
@@ -38,6 +40,16 @@ public final class AgentFeature {
     public static void advertiseOnController(Map<String, VersionRange> features) {
         features.put(NAME, VersionRange.of(0, LATEST));
         features.put(NodeReleases.FEATURE, VersionRange.of(0, NodeReleases.own()));
+    }
+
+    /** A controller stays registered after it has left the quorum, and Kafka 4.3 cannot unregister it. */
+    public static List<ControllerRegistration> voters(
+            Collection<ControllerRegistration> registered, RaftClient<?> raft) {
+        return registered.stream()
+                .filter(node -> node.listeners().keySet().stream()
+                        .anyMatch(listener -> raft.voterNode(node.id(), ListenerName.normalised(listener))
+                                .isPresent()))
+                .toList();
     }
 
     /** Our record bypasses Kafka's own check, and a plain broker that is already registered would stay. */

@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
@@ -173,11 +174,12 @@ final class Cutter {
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
+        Map<Long, Integer> decided = broker.service(ProducerNotes.class).commitsToComplete(link, leader.log());
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
             if (!keepsTransactions(link)) {
-                leader.abortBelow(
-                        Logs.lineage(leader.log()).startOfBand(link.state().localBand()));
+                leader.endBelow(
+                        Logs.lineage(leader.log()).startOfBand(link.state().localBand()), decided);
             }
         });
         if (!finished) {

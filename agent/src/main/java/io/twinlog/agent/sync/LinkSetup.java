@@ -1,8 +1,10 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.AgentFeature;
+import io.twinlog.agent.links.LinkGuards;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
@@ -55,6 +57,7 @@ final class LinkSetup {
             writer.topics().forEach(topic -> names.add(topic.name()));
         }
         LinkRules.checkOverlap(spec, seen.view().links(), names);
+        broker.service(LinkGuards.class).checkListenersOfPeer(spec);
         Catalog catalog = metadata.catalog(image, spec::coversTopic);
         LinkRules.checkSupported(catalog);
         Map<String, String> details = new TreeMap<>();
@@ -71,17 +74,15 @@ final class LinkSetup {
                 .map(topic -> new LocalCluster.Topic(topic.name(), topic.id(), topic.partitions()))
                 .toList();
         Steps.Inspection inspection =
-                new Steps.Inspection(broker.clusterId(), highestBand(image, spec), topics, details);
+                new Steps.Inspection(broker.clusterId(), highestBand(seen.view(), spec), topics, details);
         if (writer != null) {
             checkAgainst(writer, inspection, seen.view().link(spec.name()));
         }
         return inspection;
     }
 
-    private static void checkEveryNode(MetadataImage image) {
-        AgentFeature.checkEveryNode(
-                image.cluster().brokers().values(),
-                image.cluster().controllers().values());
+    private void checkEveryNode(MetadataImage image) {
+        AgentFeature.checkEveryNode(image.cluster().brokers().values(), broker.controllers(image));
     }
 
     /** @param altered the link as it is, if this is a change of it: its present topics are not in question */
@@ -108,10 +109,12 @@ final class LinkSetup {
                         .toList());
     }
 
-    private static int highestBand(MetadataImage image, LinkSpec spec) {
-        return image.topics().topicsByName().values().stream()
-                .filter(topic ->
-                        spec.coversTopic(topic.name()) || topic.name().equals(Shadow.TRANSACTIONS.sourceTopic()))
+    /** A new link starts above the transaction log too. One that exists shares that log with links that flip more often. */
+    private static int highestBand(LinkView view, LinkSpec spec) {
+        boolean isNew = view.link(spec.name()) == null;
+        return view.image().topics().topicsByName().values().stream()
+                .filter(topic -> spec.coversTopic(topic.name())
+                        || (isNew && topic.name().equals(Shadow.TRANSACTIONS.sourceTopic())))
                 .flatMap(topic -> topic.partitions().values().stream())
                 .mapToInt(partition -> EpochBands.bandOf(partition.leaderEpoch))
                 .max()
