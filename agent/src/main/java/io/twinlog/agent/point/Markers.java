@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.call.Ticker;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.producers.Owners;
@@ -30,6 +31,8 @@ import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 final class Markers {
     /** How soon waiting markers notice a new lease, a new phase or a hold that has run out. */
     private static final Duration TICK = Duration.ofMillis(20);
+
+    private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
     /** A transaction whose outcome is in the coordinator's log. */
     record Decided(
@@ -63,6 +66,7 @@ final class Markers {
     private final Broker broker;
     private final Coordinator coordinator;
     private final DecidedCommits decisions;
+    private final Ticker ticker;
     private final MarkerGate<Decided> gate =
             new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated, this::bearsOn);
     private final Map<UUID, LinkVersion> finalPoints = new ConcurrentHashMap<>();
@@ -76,6 +80,7 @@ final class Markers {
         this.decisions = decisions;
         this.broker = broker;
         this.coordinator = coordinator;
+        ticker = new Ticker(broker.threads().loop("markers"), TICK, IDLE_TICK, this::tend);
     }
 
     /** Whether this cluster's own transactions on a link belong to a generation that has ended. */
@@ -83,8 +88,8 @@ final class Markers {
         return link.phase() == Phase.DEPOSED || !link.phase().writerSide();
     }
 
-    void start() {
-        broker.threads().repeat("markers", TICK, () -> {
+    /** Returns whether any marker is waiting or in flight. */
+    private boolean tend() {
             for (Ending<Decided> ending : gate.endings()) {
                 if (!isCurrent(ending.markers())) {
                     gate.forget(ending.transactionalId(), decided -> decided == ending.markers());
@@ -96,7 +101,7 @@ final class Markers {
                     .filter(ending -> isOfRetiredLink(ending.markers()))
                     .forEach(ending -> park(ending.markers()));
             resumeParked();
-        });
+        return !gate.endings().isEmpty() || !parked.isEmpty();
     }
 
     MarkerGate<Decided> gate() {
@@ -110,6 +115,7 @@ final class Markers {
         }
         if (isOfRetiredLink(decided)) {
             park(decided);
+            ticker.wake();
             return true;
         }
         TransactionMetadata transaction = decided.transaction();
@@ -121,6 +127,7 @@ final class Markers {
             decisions.resumed(transaction);
         }
         coordinator.steadily(() -> isCurrent(decided) && gate.admit(ending) && send(decided));
+        ticker.wake();
         return true;
     }
 

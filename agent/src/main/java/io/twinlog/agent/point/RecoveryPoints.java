@@ -51,7 +51,6 @@ public final class RecoveryPoints implements Component {
 
     @Override
     public void start() {
-        markers.start();
         coverage.start();
     }
 
