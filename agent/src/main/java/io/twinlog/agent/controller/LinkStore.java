@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.core.point.StoredPoint;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -15,6 +14,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import io.twinlog.core.sync.LinkRules;

@@ -30,6 +30,7 @@ public final class QuietReplays {
 
     private static boolean namesState(Object[] arguments) {
         return Arrays.stream(arguments)
-                .anyMatch(argument -> argument instanceof Object[] more ? namesState(more) : LinkView.STATE.equals(argument));
+                .anyMatch(argument ->
+                        argument instanceof Object[] more ? namesState(more) : LinkView.STATE.equals(argument));
     }
 }

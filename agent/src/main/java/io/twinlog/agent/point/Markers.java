@@ -1,8 +1,8 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.call.Ticker;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.call.Ticker;
 import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
@@ -90,17 +90,17 @@ final class Markers {
 
     /** Returns whether any marker is waiting or in flight. */
     private boolean tend() {
-            for (Ending<Decided> ending : gate.endings()) {
-                if (!isCurrent(ending.markers())) {
-                    gate.forget(ending.transactionalId(), decided -> decided == ending.markers());
-                }
+        for (Ending<Decided> ending : gate.endings()) {
+            if (!isCurrent(ending.markers())) {
+                gate.forget(ending.transactionalId(), decided -> decided == ending.markers());
             }
-            sendWaiting();
-            // Leaders refuse the markers that were on their way, which must not hold up another link's point.
-            gate.endings().stream()
-                    .filter(ending -> isOfRetiredLink(ending.markers()))
-                    .forEach(ending -> park(ending.markers()));
-            resumeParked();
+        }
+        sendWaiting();
+        // Leaders refuse the markers that were on their way, which must not hold up another link's point.
+        gate.endings().stream()
+                .filter(ending -> isOfRetiredLink(ending.markers()))
+                .forEach(ending -> park(ending.markers()));
+        resumeParked();
         return !gate.endings().isEmpty() || !parked.isEmpty();
     }
 

@@ -1,16 +1,15 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
-import io.twinlog.core.call.Address;
-import io.twinlog.agent.call.Access;
-import java.time.Duration;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
 import io.twinlog.core.beat.BeatCalls.Safe;
 import io.twinlog.core.beat.BeatCalls.Source;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.beat.SafeOffsets;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
@@ -20,6 +19,7 @@ import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.point.Mark;
 import io.twinlog.core.report.FlipReport;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

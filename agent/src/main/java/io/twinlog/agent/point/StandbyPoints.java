@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-import java.security.SecureRandom;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
@@ -25,6 +24,7 @@ import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
