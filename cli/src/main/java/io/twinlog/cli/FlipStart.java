@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import java.util.UUID;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
@@ -36,7 +37,7 @@ final class FlipStart {
         List<Link> before = cluster.insist(new ListLinks()).links();
         long readMs = (System.nanoTime() - askedNanos) / 1_000_000;
         try {
-            return cluster.insist(order.after(order.startMs(), order.connectMs() + readMs));
+            return cluster.insist(order.after(order.startMs(), order.connectMs() + readMs).withId(UUID.randomUUID()));
         } catch (Refusal refusal) {
             if (order.dryRun() || order.kind() == Kind.REJOIN) {
                 throw refusal;

@@ -6,6 +6,15 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -108,6 +117,55 @@ class AutoFailoverIT {
         assertThat(role(standby)).isEqualTo("standby");
         assertThat(sandbox.run(writer, "link", "alter", "--lease", "1s").stderr())
                 .contains("from 2s to 4s");
+    }
+
+    @Test
+    void anOldWriterTakesBackAHandoverThatNeverArrivedAndItsOpenTransactionCommits() throws Exception {
+        sandbox.twinlog(writer, "link", "alter", "--auto-failover", "off");
+        // Otherwise the standby's leases from an earlier case would count as recent.
+        on(writer).assertLeaseIsRenewed();
+        Map<String, Object> settings = sandbox.clientSettings(sandbox.clients());
+        settings.put("transactional.id", "open-throughout");
+        int next = sandbox.twinlog(writer, "status").path("generation").asInt() + 1;
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            long first = producer.send(new ProducerRecord<>(TOPIC, "debit")).get().offset();
+            sandbox.roundTrip(writer, standby, Duration.ofMillis(1000));
+            var switchover = CompletableFuture.supplyAsync(
+                    () -> sandbox.run(standby, "switchover", "--timeout", "10s"), task -> new Thread(task).start());
+            Path log = sandbox.cluster(writer).brokers().get(0).output();
+            soon().pollInterval(Duration.ofMillis(10))
+                    .until(() -> Files.readString(log).contains("phase=REJOINING generation=" + next));
+            sandbox.kill(standby);
+            sandbox.roundTrip(writer, standby, Duration.ZERO);
+            soon().until(() -> role(writer).equals("writer"));
+
+            assertThat(producer.send(new ProducerRecord<>(TOPIC, "credit")).get().offset())
+                    .isEqualTo(first + 1);
+            producer.commitTransaction();
+            assertThat(committedFrom(first)).containsExactly("debit", "credit");
+            sandbox.start(standby);
+            assertThat(switchover.join().exitCode()).isOne();
+        }
+        sandbox.twinlog(standby, "rejoin");
+        assertThat(history(writer)).contains("ordered by the switchover's timeout");
+    }
+
+    private List<String> committedFrom(long offset) {
+        Map<String, Object> settings = sandbox.clientSettings(sandbox.cluster(writer).direct());
+        settings.put("isolation.level", "read_committed");
+        TopicPartition partition = new TopicPartition(TOPIC, 0);
+        List<String> values = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, offset);
+            soon().until(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+                return consumer.position(partition) > offset + 2;
+            });
+        }
+        return values;
     }
 
     private static String history(String cluster) {

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import java.util.UUID;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.Event;
@@ -81,6 +82,7 @@ public interface Operator {
      * @param connectMs how long it then took to reach a broker
      * @param abortOpenTransactions whether a switchover aborts what is open, as a failover does
      * @param deposeLiveWriter whether a failover goes ahead although the writer is renewing its lease
+     * @param id the same in each repetition by one command, so that a switchover that ran out of time stays given up
      */
     record StartFlip(
             @Nullable String link,
@@ -91,11 +93,11 @@ public interface Operator {
             long startMs,
             long connectMs,
             boolean abortOpenTransactions,
-            boolean deposeLiveWriter)
+            boolean deposeLiveWriter, @Nullable UUID id)
             implements Call<Progress> {
         public StartFlip(
                 @Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead) {
-            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false, false);
+            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false, false, null);
         }
 
         public StartFlip after(long startedMs, long connectedMs) {
@@ -108,17 +110,21 @@ public interface Operator {
                     startedMs,
                     connectedMs,
                     abortOpenTransactions,
-                    deposeLiveWriter);
+                    deposeLiveWriter, id);
         }
 
         public StartFlip abortingOpenTransactions(boolean abort) {
             return new StartFlip(
-                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort, deposeLiveWriter);
+                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort, deposeLiveWriter, id);
+        }
+
+        public StartFlip withId(UUID command) {
+            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abortOpenTransactions, deposeLiveWriter, command);
         }
 
         public StartFlip deposingLiveWriter(boolean depose) {
             return new StartFlip(
-                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abortOpenTransactions, depose);
+                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abortOpenTransactions, depose, id);
         }
     }
 

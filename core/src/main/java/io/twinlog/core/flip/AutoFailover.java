@@ -50,7 +50,7 @@ final class AutoFailover {
     }
 
     CompletableFuture<Done> run() {
-        if (policy.automatic() != FailoverPolicy.Mode.OFF && link.state().promotable()) {
+        if (policy.automatic() != FailoverPolicy.Mode.OFF && link.state().promotable() && job.site.cluster.isDriver()) {
             watch();
         }
         return completedFuture(Done.DONE);

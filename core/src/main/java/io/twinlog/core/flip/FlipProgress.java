@@ -92,6 +92,11 @@ final class FlipProgress {
             return stored.map(report -> Logbook.complete(site, link, report))
                     .orElseGet(() -> Reports.of(link, none, call.generation(), false, new Findings(), Map.of()));
         }
+        boolean takenBack = link.phase() == Phase.DEPOSED || (stored.isEmpty() && link.phase().mirrors());
+        if (call.kind() == Kind.SWITCHOVER && takenBack && !link.state().justHandedOver()) {
+            throw new Refusal("The other cluster has taken link '" + link.name() + "' back, and is its writer; "
+                    + "'twinlog history' there has the report.");
+        }
         FlipReport report = stored.orElseThrow(() -> new Refusal(
                 "Link '" + link.name() + "' has flipped again since; 'twinlog history' has each flip's report."));
         if (call.kind() == Kind.SWITCHOVER && report.kind() == Kind.FAILOVER) {
@@ -105,8 +110,7 @@ final class FlipProgress {
         return pilots.contacts(link).exchange(link, true).thenApply(news -> {
             Link writer = news.link();
             if (writer == null || (writer.phase() == Phase.WRITING && writer.generation() == link.generation())) {
-                throw new Refusal("The switchover of link '" + link.name() + "' ran out of time, so the writer "
-                        + "reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
+                throw Words.switchoverAbandoned(link);
             }
             return Done.DONE;
         });

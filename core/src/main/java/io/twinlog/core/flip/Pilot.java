@@ -87,7 +87,7 @@ final class Pilot {
                 switch (next.link.phase()) {
                     case WRITING -> new Upkeep(next, archive).run();
                     case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order)).run();
-                    case REJOINING -> new Rejoin(next, archive).run();
+                    case REJOINING -> new Rejoin(next, archive).run(this);
                     case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
                     case FOLLOWING -> new AutoFailover(next, this, archive).run();
                     case DEPOSED -> completedFuture(Done.DONE);

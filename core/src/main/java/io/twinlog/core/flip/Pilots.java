@@ -11,11 +11,13 @@ import java.util.UUID;
 final class Pilots {
     private final Site site;
     private final Driver.Archive archive;
+    private final Deputy deputy;
     private final Map<UUID, Pilot> pilots = new LinkedHashMap<>();
 
     Pilots(Site site, Driver.Archive archive) {
         this.site = site;
         this.archive = archive;
+        deputy = new Deputy(site);
     }
 
     Pilot of(Link link) {
@@ -27,7 +29,12 @@ final class Pilots {
     }
 
     void drive(boolean heartbeat) {
-        List<Link> links = site.cluster.isDriver() ? site.cluster.links() : List.of();
+        if (heartbeat) {
+            deputy.check();
+        }
+        List<Link> links = site.cluster.links().stream()
+                .filter(link -> site.cluster.isDriver() || deputy.drives(link))
+                .toList();
         for (UUID id : List.copyOf(pilots.keySet())) {
             if (links.stream().noneMatch(link -> link.spec().id().equals(id))) {
                 Objects.requireNonNull(pilots.remove(id)).stop();

@@ -2,6 +2,8 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.call.Call;
+import java.util.function.IntFunction;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
@@ -35,6 +37,7 @@ final class Promotion {
 
     private final Job job;
     private final Link link;
+    private Stragglers stragglers;
     private final Findings found = new Findings();
     private boolean transactionsSettled;
     private boolean transactionsWait;
@@ -42,6 +45,7 @@ final class Promotion {
     Promotion(Job job) {
         this.job = job;
         this.link = job.link;
+        stragglers = new Stragglers(job.site);
     }
 
     /** For a link in PROMOTING. */
@@ -59,8 +63,8 @@ final class Promotion {
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
                 .thenApply(cut -> found.toCuts(
-                        generation, failover, order.keepsTransactions(), Rounds.partitions(job.site, link)))
-                .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts)))
+                        generation, failover && !order.resumes(), order.keepsTransactions(), Rounds.partitions(job.site, link)))
+                .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts, order)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
@@ -128,6 +132,7 @@ final class Promotion {
 
     /** Fails unless there is progress. A pending partition whose topic was deleted needs no cut. */
     private CompletableFuture<Cuts> cutPending(Cuts earlier) {
+        stragglers = new Stragglers(job.site);
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
         return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
@@ -142,13 +147,21 @@ final class Promotion {
     private CompletableFuture<Done> cut(@Nullable Set<PartitionId> only, Set<PartitionId> wanted, Duration timeout) {
         Steps.CutPartitions step = new Steps.CutPartitions(link.at(), only, false);
         return Rounds.ask(
-                job.site, step, timeout, found::add, () -> found.cuts.keySet().containsAll(wanted));
+                job.site, toEach(step, timeout), found::add, () -> found.cuts.keySet().containsAll(wanted));
     }
 
-    private CompletableFuture<Cuts> settle(Cuts cuts) {
+    private <R> IntFunction<CompletableFuture<R>> toEach(Call<R> step, Duration timeout) {
+        return id -> stragglers.unlessSilent(id, job.site.call(new Address.Broker(id), step, timeout));
+    }
+
+    /** The coordinators of a cluster that resumes still have their transactions, and the shadow is out of date. */
+    private CompletableFuture<Cuts> settle(Cuts cuts, Order order) {
+        if (order.resumes()) {
+            return settleGroups(cuts).thenApply(settled -> cuts);
+        }
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
                 link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
-        Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, transactions, ended -> {});
+        Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, toEach(transactions, Site.LONG), ended -> {});
         Supplier<CompletableFuture<Done>> noted = () -> round.get().thenApply(all -> {
             transactionsSettled = true;
             return all;
@@ -161,7 +174,7 @@ final class Promotion {
 
     private CompletableFuture<Done> settleGroups(Cuts cuts) {
         Steps.SettleGroups groups = new Steps.SettleGroups(link.at(), cuts);
-        return briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, groups, found.rewoundGroups::addAll));
+        return briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, toEach(groups, Site.LONG), found.rewoundGroups::addAll));
     }
 
     /** Repeats a round until it is complete, or until it is time to go on without the stragglers. */
@@ -178,7 +191,7 @@ final class Promotion {
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
                                 .unsettled(transactionsWait, cuts.generation())
-                                .report(report.withTimes(phases, found.lossWindow()), slices)
+                                .report(report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null), slices)
                                 .attachments())));
     }
 }

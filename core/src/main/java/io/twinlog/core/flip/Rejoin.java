@@ -32,11 +32,15 @@ final class Rejoin {
     }
 
     /** It lets the writer open and clients cross, so that its epoch jump does not slow the brokers that redirect clients. */
-    CompletableFuture<Link> run() {
+    CompletableFuture<Link> run(Pilot pilot) {
+        TakeBack takeBack = new TakeBack(job);
         LinkVersion at = link.at();
         Order order = link.state().order();
         if (order != null && link.state().takingBack()) {
-            return endOwnGeneration(job).thenCompose(ended -> job.commit(Transitions.seal(link, order)));
+            return takeBack.finish(order);
+        }
+        if (order != null && link.state().justHandedOver()) {
+            takeBack.afterTimeout(order, pilot);
         }
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
@@ -44,7 +48,8 @@ final class Rejoin {
                                 && peer.generation() == link.generation()
                                 && !Transitions.isArmedWrongly(link.state(), peer)))
                 .thenCompose(open -> job.sleep(link.state().justHandedOver() ? clientsHeadStart() : Duration.ZERO))
-                .thenCompose(crossed -> endOwnGeneration(job))
+                .thenCompose(crossed -> takeBack.awaitLeasedWriter())
+                .thenCompose(leased -> endOwnGeneration(job))
                 .thenCompose(ended -> job.phase(
                         "topics",
                         "matching the writer's topics",
@@ -83,14 +88,18 @@ final class Rejoin {
     /** Leaves nothing running of what this cluster did as the writer. */
     static CompletableFuture<Done> endOwnGeneration(Job job) {
         LinkVersion at = job.link.at();
-        return job.phase(
-                        "raise_epochs",
-                        "raising leader epochs",
-                        () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(at), Site.LONG))
+        return raiseEpochs(job)
                 .thenCompose(raised -> job.phase(
                         "retire_transactions",
                         "overwriting old transactions",
                         Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {})));
+    }
+
+    static CompletableFuture<Done> raiseEpochs(Job job) {
+        return job.phase(
+                "raise_epochs",
+                "raising leader epochs",
+                () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(job.link.at()), Site.LONG));
     }
 
     private CompletableFuture<Done> reconcilePartitions() {

@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import java.util.function.IntFunction;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
@@ -34,10 +35,15 @@ final class Rounds {
      */
     static <R> CompletableFuture<Done> ask(
             Site site, Call<R> step, Duration timeout, Consumer<R> collect, BooleanSupplier enough) {
+        return ask(site, id -> site.call(new Address.Broker(id), step, timeout), collect, enough);
+    }
+
+    static <R> CompletableFuture<Done> ask(
+            Site site, IntFunction<CompletableFuture<R>> step, Consumer<R> collect, BooleanSupplier enough) {
         CompletableFuture<Done> outcome = new CompletableFuture<>();
         List<CompletableFuture<Done>> answers = new ArrayList<>();
         for (int id : new TreeSet<>(site.cluster.liveBrokers())) {
-            answers.add(site.call(new Address.Broker(id), step, timeout).handle((answer, failure) -> {
+            answers.add(step.apply(id).handle((answer, failure) -> {
                 if (failure != null) {
                     throw new NoAnswer("broker " + id + ": " + Words.cause(failure));
                 }
@@ -78,6 +84,11 @@ final class Rounds {
     /** Rounds of a coordinators' step. One succeeds when, with the earlier ones, it has done each of their partitions. */
     static Supplier<CompletableFuture<Done>> coordinators(
             Site site, Call<Steps.Coordinated> step, Consumer<List<String>> names) {
+        return coordinators(site, (int id) -> site.call(new Address.Broker(id), step, Site.LONG), names);
+    }
+
+    static Supplier<CompletableFuture<Done>> coordinators(
+            Site site, IntFunction<CompletableFuture<Steps.Coordinated>> step, Consumer<List<String>> names) {
         Set<Integer> done = new HashSet<>();
         AtomicInteger total = new AtomicInteger();
         Set<String> obstacles = new TreeSet<>();
@@ -89,7 +100,7 @@ final class Rounds {
         };
         return () -> {
             obstacles.clear();
-            return ask(site, step, Site.LONG, collect, () -> done.size() >= total.get())
+            return ask(site, step, collect, () -> done.size() >= total.get())
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                             obstacles.isEmpty()
                                     ? failure

@@ -22,6 +22,7 @@ final class Timeline {
     private final Map<String, Long> running = new LinkedHashMap<>();
     private long lastEndNanos;
     private long betweenNanos;
+    private @Nullable Long handoverNanos;
 
     Timeline(Loop loop, @Nullable Order order) {
         this.loop = loop;
@@ -49,6 +50,17 @@ final class Timeline {
     /** What is left of a limit that began when this driver first saw the flip. */
     Duration left(Duration limit) {
         return Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nanos() - startNanos)));
+    }
+
+    /** Comes before the handover is stored. */
+    void handingOver() {
+        handoverNanos = loop.nanos();
+    }
+
+    /** Null unless this driver handed over. */
+    @Nullable
+    Long sinceHandoverMs() {
+        return handoverNanos == null ? null : (loop.nanos() - handoverNanos) / 1_000_000;
     }
 
     /** Phases may overlap. The work is begun here, since its first part may take time on this very thread. */

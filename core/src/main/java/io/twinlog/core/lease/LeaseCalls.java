@@ -85,7 +85,7 @@ public interface LeaseCalls {
                     state.ticket(),
                     alone,
                     boot,
-                    state.phase().mirrors());
+                    state.phase().mirrors() && !state.takingBack());
         }
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
@@ -54,6 +56,7 @@ public final class LeaseKeeper {
 
     private final Map<UUID, LeaseCalls.Alone> alone = new ConcurrentHashMap<>();
     private final Map<UUID, Long> askedAtVersion = new HashMap<>();
+    private final Map<UUID, Long> promotingSinceNanos = new HashMap<>();
     private long ticks;
 
     public LeaseKeeper(Network network, Loop loop, LocalCluster cluster) {
@@ -117,10 +120,11 @@ public final class LeaseKeeper {
         witnessGranted.retainAll(present);
         askedAtVersion.keySet().retainAll(present);
         alone.keySet().retainAll(present);
+        promotingSinceNanos.keySet().retainAll(present);
     }
 
     private void renew(Link link) {
-        if (!LeaseRules.wantsLease(link.state())) {
+        if (!LeaseRules.wantsLease(link.state()) || isStuckInSwitchover(link)) {
             return;
         }
         LinkSpec spec = link.spec();
@@ -147,6 +151,15 @@ public final class LeaseKeeper {
                 witnessGranted.add(spec.id());
             }
         }));
+    }
+
+    private boolean isStuckInSwitchover(Link link) {
+        if (link.phase() != Phase.PROMOTING || link.state().arming() != Arming.ARMED) {
+            promotingSinceNanos.remove(link.spec().id());
+            return false;
+        }
+        long since = promotingSinceNanos.computeIfAbsent(link.spec().id(), id -> loop.nanos());
+        return loop.nanos() - since > LeaseRules.LEASED_PROMOTION.toNanos();
     }
 
     private CompletableFuture<Grant> askOwnController(UUID id, Ticket ticket) {

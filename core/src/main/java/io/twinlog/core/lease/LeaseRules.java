@@ -16,6 +16,12 @@ public final class LeaseRules {
     /** Outlasts any lease asked for before it began, though two clocks' rates differ by up to 2%. */
     public static final Duration WAIT = LEASE.plusMillis(80);
 
+    /**
+     * For how long a switchover's new writer renews leases before it has opened. If it is stuck, its grantors then fall
+     * silent, and the old writer can take the link back.
+     */
+    public static final Duration LEASED_PROMOTION = Duration.ofMillis(1500);
+
     private LeaseRules() {}
 
     /** Outlasts a lease of this length, on another clock. */

@@ -32,9 +32,9 @@ public record LinkState(
         return phase.writerSide() ? generation : generation + 1;
     }
 
-    /** The ticket that leases must now show. From PROMOTING on, the old generation's are sealed. */
+    /** The ticket that leases must now show. Once a promotion is ordered, the old generation's are sealed. */
     public Ticket ticket() {
-        return phase == Phase.PROMOTING ? new Ticket(generation + 1, 0) : new Ticket(generation, term);
+        return phase == Phase.PROMOTING || takingBack() ? new Ticket(generation + 1, 0) : new Ticket(generation, term);
     }
 
     /** Whether this cluster is cutting copies that leave the link. Its recovery point stands still meanwhile. */

@@ -41,6 +41,16 @@ public record Order(
         return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions, fencedTerm);
     }
 
+    /** The failover that undoes this switchover. */
+    public Order takenBackBy(String whom) {
+        return new Order(id, FlipReport.Kind.FAILOVER, whom, false, 0, Map.of(), keepsTransactions, 0);
+    }
+
+    /** Whether this takes back a handover that nobody wrote under, and so drops and aborts nothing. */
+    public boolean resumes() {
+        return kind == FlipReport.Kind.FAILOVER && keepsTransactions;
+    }
+
     public Order fencedAt(int term) {
         return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term);
     }

@@ -64,6 +64,18 @@ final class Faults {
         }
     }
 
+    /** As it is handed the link, so that the old writer may have to take it back. */
+    void strikeNewWriter(SimCluster cluster) {
+        switch (world.random.nextInt(3)) {
+            case 0 -> cutRegionsApart();
+            case 1 -> cluster.changeController(until(cluster.id + " has no controller") - world.clock.millis());
+            default -> {
+                long end = until(cluster.id + " is frozen");
+                cluster.brokers.forEach(broker -> broker.pausedUntil = end);
+            }
+        }
+    }
+
     /** Kills a region and every witness until the run heals. */
     void disaster(SimCluster cluster) {
         world.note(() -> cluster.id + " and the witnesses die");

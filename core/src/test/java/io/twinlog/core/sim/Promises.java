@@ -35,6 +35,8 @@ final class Promises {
         RECONCILED_BEFORE_FOLLOWING,
         /** A standby fails over by itself only if it is allowed to, and within the bound on the loss. */
         AUTOMATIC_ONLY_WITHIN_BOUND,
+        /** P5: a take-back keeps open transactions only if nobody has written since, or ended them. */
+        RESUMES_ONLY_IF_UNTOUCHED,
         /** A call fails only with a refusal or for want of an answer. */
         ONLY_CLEAR_ERRORS,
         /** Every promotion is in the history of the cluster that it made the writer. */
@@ -59,6 +61,7 @@ final class Promises {
     int failovers;
     int takenBack;
     int restores;
+    int resumed;
     int automatic;
     private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
@@ -173,7 +176,11 @@ final class Promises {
             REJOIN_STEPS.forEach(step -> require(Invariant.RECONCILED_BEFORE_FOLLOWING, cluster, was, step));
         } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.PROMOTING) {
             takenBack++;
-            require(Invariant.RECONCILED_BEFORE_FOLLOWING, cluster, was, Steps.RetireTransactions.class);
+            if (now.state().order().resumes()) {
+                resumed(cluster, was);
+            } else {
+                require(Invariant.RECONCILED_BEFORE_FOLLOWING, cluster, was, Steps.RetireTransactions.class);
+            }
         } else if (cuts(before) != null
                 && !cuts(after)
                         .positions()
@@ -184,10 +191,22 @@ final class Promises {
         }
     }
 
+    private void resumed(SimCluster cluster, Link handedOver) {
+        resumed++;
+        boolean retired = isDone(cluster, handedOver, Steps.RetireTransactions.class, 0);
+        if ((retired || written(handedOver.generation()) > 0)
+                && handedOver.generation() > doubtfulGeneration
+                && !oneWriterWaived) {
+            fail(Invariant.RESUMES_ONLY_IF_UNTOUCHED, cluster.id + " resumed from " + handedOver.state());
+        }
+    }
+
     private void opened(SimCluster cluster, Link promoting, Cuts cuts) {
         if (world.clock.millis() - cluster.promotingSince < STRAGGLER_MILLIS) {
             require(Invariant.COORDINATORS_SETTLED_BEFORE_OPENING, cluster, promoting, Steps.SettleGroups.class);
-            require(Invariant.COORDINATORS_SETTLED_BEFORE_OPENING, cluster, promoting, Steps.SettleTransactions.class);
+            if (!promoting.state().order().resumes()) {
+                require(Invariant.COORDINATORS_SETTLED_BEFORE_OPENING, cluster, promoting, Steps.SettleTransactions.class);
+            }
         }
         if (cuts.positions().byPartition().size() + cuts.pending().size() != SimBroker.TOPIC.partitions()) {
             fail(Invariant.CUT_OR_CLOSED, "a partition is neither cut nor closed in " + cuts);
@@ -195,7 +214,7 @@ final class Promises {
         promotions.add(new Promoted(cluster, promoting.spec().id(), cuts.generation()));
         if (cuts.lossy()) {
             failovers++;
-        } else {
+        } else if (!promoting.state().order().resumes()) {
             switchovers++;
             cuts.positions()
                     .byPartition()

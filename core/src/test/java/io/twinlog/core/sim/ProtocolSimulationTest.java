@@ -34,6 +34,7 @@ class ProtocolSimulationTest {
         LongAdder takenBack = new LongAdder();
         LongAdder restores = new LongAdder();
         LongAdder automatic = new LongAdder();
+        LongAdder resumed = new LongAdder();
         LongAdder waived = new LongAdder();
         List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
@@ -44,6 +45,7 @@ class ProtocolSimulationTest {
                     takenBack.add(promises.takenBack);
                     restores.add(promises.restores);
                     automatic.add(promises.automatic);
+                    resumed.add(promises.resumed);
                     waived.add(promises.oneWriterWaived ? 1 : 0);
                     return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
                 })
@@ -58,7 +60,8 @@ class ProtocolSimulationTest {
         assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(restores.sum()).isGreaterThan(SEEDS / 10);
         assertThat(automatic.sum()).isGreaterThan(SEEDS / 100);
-        assertThat(takenBack.sum()).isPositive();
+        assertThat(takenBack.sum()).isGreaterThan(resumed.sum());
+        assertThat(resumed.sum()).isPositive();
     }
 
     @ParameterizedTest

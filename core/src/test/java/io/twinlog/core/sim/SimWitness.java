@@ -75,6 +75,7 @@ final class SimWitness {
             return new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L);
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
+                        || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
                         || (world.weakened(Weakening.WITNESS_FORGETS_GRANTS) && !hasGranted)
                 ? new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), Long.MAX_VALUE, null)
                 : known;

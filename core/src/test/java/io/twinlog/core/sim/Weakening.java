@@ -28,6 +28,8 @@ enum Weakening {
     LOSS_ENDS_AT_LAST_GRANT,
     /** An automatic failover goes by the standby's own grants, and does not ask the witness. */
     CUT_LINE_IS_SILENCE,
+    /** A take-back keeps open transactions if this cluster granted nothing, whatever the witness did. */
+    RESUMES_BY_OWN_GRANTS,
     /** A restarted witness believes an introduction that was meant for an earlier boot. */
     STALE_HELLO,
     /** The witness is sealed before the standby's own seal is committed, and not again. */
@@ -51,6 +53,7 @@ enum Weakening {
         return switch (this) {
             case RESTORED_WRITER_STAYS -> Promises.Invariant.CONVERGES;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> Promises.Invariant.AUTOMATIC_ONLY_WITHIN_BOUND;
+            case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
             default -> Promises.Invariant.ONE_WRITER;
         };
     }

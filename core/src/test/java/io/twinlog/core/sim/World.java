@@ -100,6 +100,8 @@ final class World {
         if (handoverIsFatal) {
             handoverIsFatal = false;
             clock.after(random.nextInt(400), () -> disaster(writer));
+        } else if (!calm && random.nextInt(8) == 0) {
+            clock.after(random.nextInt(80), () -> faults.strikeNewWriter(writer));
         }
     }
 

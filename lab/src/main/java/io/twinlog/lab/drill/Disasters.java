@@ -103,6 +103,24 @@ final class Disasters {
         sandbox.start(site.toString());
     }
 
+    /** Follows the manual's page on a lost region. */
+    void replaceStandby(Step step, Site site) {
+        String standby = site.toString();
+        String writer = site.other().toString();
+        if (step == Step.RESTORE_STANDBY) {
+            sandbox.backup(standby);
+            Faults.sleep(FALLING_BEHIND_MS);
+            sandbox.restore(standby);
+        } else if (random.nextBoolean()) {
+            sandbox.rebuild(standby);
+        } else {
+            sandbox.wipe(standby);
+        }
+        sandbox.start(standby);
+        sandbox.twinlog(writer, "link", "replace-standby", "--writer=" + sandbox.cluster(writer).peer(), "--vouch-peer-dead");
+        sandbox.twinlog(standby, "rejoin");
+    }
+
     void electUncleanly(Site writer) {
         electUncleanly(writer, 2, false);
     }

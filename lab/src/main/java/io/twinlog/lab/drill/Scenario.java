@@ -81,6 +81,7 @@ final class Scenario {
             case REJOIN -> rejoin();
             case FAULT -> cause(faults.draw(running()), running());
             case UNCLEAN_ELECTION, UNCLEAN_ELECTIONS -> electUncleanly(step);
+            case REBUILD_STANDBY, RESTORE_STANDBY -> replaceStandby(step);
             case ELECTIONS -> {
                 narrator.accept("Passing the lead of every partition of " + operator.writer() + " round its replicas.");
                 operator.rotateLeaders(addresses);
@@ -137,6 +138,15 @@ final class Scenario {
                                 .mapToLong(suffix -> suffix.end() - suffix.start())
                                 .sum()));
         operator.exportQuarantines();
+    }
+
+    private void replaceStandby(Step step) {
+        Site standby = operator.writer().other();
+        narrator.accept(step == Step.REBUILD_STANDBY
+                ? "Installing " + standby + " again on empty disks."
+                : "Restoring " + standby + " from a backup.");
+        operator.during("the replacement of " + standby, () -> disasters.replaceStandby(step, standby));
+        saveDiskImage(standby);
     }
 
     private void saveDiskImage(Site site) {

@@ -26,12 +26,12 @@ public enum Moment {
     /** The writer has stopped granting its own leases. */
     ARMING;
 
-    /** The moments that a step's command passes. A switchover ends with a rejoin. */
+    /** The moments that a step's command passes. A switchover ends with a rejoin, and stays armed. */
     public static List<Moment> of(Step step) {
         List<Moment> moments = new ArrayList<>(List.of(START));
         if (step == Step.SWITCHOVER) {
             moments.addAll(EnumSet.range(FENCE, CATCH_UP));
-            moments.addAll(EnumSet.range(CUT, ARMING));
+            moments.addAll(EnumSet.range(CUT, USABLE_POINT));
         } else {
             moments.addAll(step == Step.REJOIN ? EnumSet.range(RAISE_EPOCHS, ARMING) : EnumSet.range(SEAL, OPENED));
         }
@@ -41,7 +41,7 @@ public enum Moment {
     /** What a broker logs at this moment, as a regular expression. */
     public String logLine() {
         return switch (this) {
-            case OPENED -> "Link changed: \\S+ phase=WRITING \\S+ \\S+ arming=SOLO";
+            case OPENED -> "Link changed: .* reason=.the cuts are made";
             case ARMING -> "Link changed: .* arming=ARMING";
             default -> "Flip step: .*step=" + name().toLowerCase(Locale.ROOT) + "\\b";
         };

@@ -21,6 +21,10 @@ public enum Step {
     FAILOVER_UNCLEAN,
     /** Brings the old writer back and makes it the standby. */
     REJOIN,
+    /** Installs the standby again on empty disks, and gives it the link. Its quarantine is lost, so it comes first. */
+    REBUILD_STANDBY,
+    /** Puts the standby back to a backup that is some seconds old. */
+    RESTORE_STANDBY,
     /** Makes the writer elect cleanly, many times over in every partition. */
     ELECTIONS,
     /** Makes the writer elect a replica that is behind. */

@@ -1,0 +1,36 @@
+package io.twinlog.core.flip;
+
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.NoAnswer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a silent broker from one that is at work, by a greeting beside its first step. Kafka takes 9 s to notice, and
+ * no later step of the same promotion waits for it again.
+ */
+final class Stragglers {
+    private static final Duration SILENT_AFTER = Duration.ofMillis(1500);
+
+    private final Site site;
+    private final Map<Integer, CompletableFuture<?>> greetings = new HashMap<>();
+
+    Stragglers(Site site) {
+        this.site = site;
+    }
+
+    <R> CompletableFuture<R> unlessSilent(int broker, CompletableFuture<R> answer) {
+        CompletableFuture<R> guarded = answer.copy();
+        greetings
+                .computeIfAbsent(broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
+                .whenComplete((greeted, failure) -> {
+                    if (failure != null) {
+                        site.sleep(Duration.ofMillis(100))
+                                .thenRun(() -> guarded.completeExceptionally(new NoAnswer("it is silent")));
+                    }
+                });
+        return guarded;
+    }
+}
