@@ -56,7 +56,7 @@ final class TakeBack {
                         return completedFuture(true);
                     }
                     return stopped && failover.objection(witness).isEmpty()
-                            ? failover.seal(switchover.takenBackBy(ORDERED_BY)).thenApply(sealed -> true)
+                            ? failover.seal(switchover.takenBackBy(ORDERED_BY)).thenApply(ordered -> true)
                             : completedFuture(false);
                 })
                 .thenCompose(settled -> settled)

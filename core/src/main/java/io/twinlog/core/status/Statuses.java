@@ -4,6 +4,7 @@ import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.mirror.FirstCopy;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
@@ -57,6 +58,7 @@ public final class Statuses {
                     "Run 'twinlog link resume'."));
         }
         problems.addAll(found.problems());
+        FirstCopy.problem(found.figures()).ifPresent(problems::add);
         // While the other cluster is silent every sync fails, and the protocol has said why.
         if (peerState != null) {
             found.syncs().stream()
