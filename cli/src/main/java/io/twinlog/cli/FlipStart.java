@@ -1,6 +1,5 @@
 package io.twinlog.cli;
 
-import java.util.UUID;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
@@ -12,6 +11,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Orders a flip. If the answer is lost with a broker, the flip can end before the order is repeated, and the cluster
@@ -37,7 +37,8 @@ final class FlipStart {
         List<Link> before = cluster.insist(new ListLinks()).links();
         long readMs = (System.nanoTime() - askedNanos) / 1_000_000;
         try {
-            return cluster.insist(order.after(order.startMs(), order.connectMs() + readMs).withId(UUID.randomUUID()));
+            return cluster.insist(
+                    order.after(order.startMs(), order.connectMs() + readMs).withId(UUID.randomUUID()));
         } catch (Refusal refusal) {
             if (order.dryRun() || order.kind() == Kind.REJOIN) {
                 throw refusal;

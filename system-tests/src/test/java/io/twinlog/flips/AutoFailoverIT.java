@@ -6,21 +6,21 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import java.util.concurrent.CompletableFuture;
+import io.twinlog.lab.sandbox.CommandRun;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.twinlog.lab.sandbox.CommandRun;
-import io.twinlog.lab.sandbox.Sandbox;
-import io.twinlog.lab.sandbox.SandboxOptions;
-import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -130,7 +130,8 @@ class AutoFailoverIT {
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             producer.initTransactions();
             producer.beginTransaction();
-            long first = producer.send(new ProducerRecord<>(TOPIC, "debit")).get().offset();
+            long first =
+                    producer.send(new ProducerRecord<>(TOPIC, "debit")).get().offset();
             sandbox.roundTrip(writer, standby, Duration.ofMillis(1000));
             var switchover = CompletableFuture.supplyAsync(
                     () -> sandbox.run(standby, "switchover", "--timeout", "10s"), task -> new Thread(task).start());
@@ -141,7 +142,9 @@ class AutoFailoverIT {
             sandbox.roundTrip(writer, standby, Duration.ZERO);
             soon().until(() -> role(writer).equals("writer"));
 
-            assertThat(producer.send(new ProducerRecord<>(TOPIC, "credit")).get().offset())
+            assertThat(producer.send(new ProducerRecord<>(TOPIC, "credit"))
+                            .get()
+                            .offset())
                     .isEqualTo(first + 1);
             producer.commitTransaction();
             assertThat(committedFrom(first)).containsExactly("debit", "credit");
@@ -153,7 +156,8 @@ class AutoFailoverIT {
     }
 
     private List<String> committedFrom(long offset) {
-        Map<String, Object> settings = sandbox.clientSettings(sandbox.cluster(writer).direct());
+        Map<String, Object> settings =
+                sandbox.clientSettings(sandbox.cluster(writer).direct());
         settings.put("isolation.level", "read_committed");
         TopicPartition partition = new TopicPartition(TOPIC, 0);
         List<String> values = new ArrayList<>();

@@ -1,12 +1,12 @@
 package io.twinlog.core.call;
 
-import java.util.UUID;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.LinkStatus;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,8 @@ public interface Operator {
             long startMs,
             long connectMs,
             boolean abortOpenTransactions,
-            boolean deposeLiveWriter, @Nullable UUID id)
+            boolean deposeLiveWriter,
+            @Nullable UUID id)
             implements Call<Progress> {
         public StartFlip(
                 @Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead) {
@@ -110,7 +111,8 @@ public interface Operator {
                     startedMs,
                     connectedMs,
                     abortOpenTransactions,
-                    deposeLiveWriter, id);
+                    deposeLiveWriter,
+                    id);
         }
 
         public StartFlip abortingOpenTransactions(boolean abort) {
@@ -119,12 +121,31 @@ public interface Operator {
         }
 
         public StartFlip withId(UUID command) {
-            return new StartFlip(link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abortOpenTransactions, deposeLiveWriter, command);
+            return new StartFlip(
+                    link,
+                    kind,
+                    dryRun,
+                    timeoutMs,
+                    vouchPeerDead,
+                    startMs,
+                    connectMs,
+                    abortOpenTransactions,
+                    deposeLiveWriter,
+                    command);
         }
 
         public StartFlip deposingLiveWriter(boolean depose) {
             return new StartFlip(
-                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abortOpenTransactions, depose, id);
+                    link,
+                    kind,
+                    dryRun,
+                    timeoutMs,
+                    vouchPeerDead,
+                    startMs,
+                    connectMs,
+                    abortOpenTransactions,
+                    depose,
+                    id);
         }
     }
 

@@ -92,7 +92,8 @@ final class FlipProgress {
             return stored.map(report -> Logbook.complete(site, link, report))
                     .orElseGet(() -> Reports.of(link, none, call.generation(), false, new Findings(), Map.of()));
         }
-        boolean takenBack = link.phase() == Phase.DEPOSED || (stored.isEmpty() && link.phase().mirrors());
+        boolean takenBack = link.phase() == Phase.DEPOSED
+                || (stored.isEmpty() && link.phase().mirrors());
         if (call.kind() == Kind.SWITCHOVER && takenBack && !link.state().justHandedOver()) {
             throw new Refusal("The other cluster has taken link '" + link.name() + "' back, and is its writer; "
                     + "'twinlog history' there has the report.");

@@ -2,9 +2,8 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.call.Call;
-import java.util.function.IntFunction;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,10 @@ final class Promotion {
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
                 .thenApply(cut -> found.toCuts(
-                        generation, failover && !order.resumes(), order.keepsTransactions(), Rounds.partitions(job.site, link)))
+                        generation,
+                        failover && !order.resumes(),
+                        order.keepsTransactions(),
+                        Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts, order)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
@@ -147,7 +150,10 @@ final class Promotion {
     private CompletableFuture<Done> cut(@Nullable Set<PartitionId> only, Set<PartitionId> wanted, Duration timeout) {
         Steps.CutPartitions step = new Steps.CutPartitions(link.at(), only, false);
         return Rounds.ask(
-                job.site, toEach(step, timeout), found::add, () -> found.cuts.keySet().containsAll(wanted));
+                job.site,
+                toEach(step, timeout),
+                found::add,
+                () -> found.cuts.keySet().containsAll(wanted));
     }
 
     private <R> IntFunction<CompletableFuture<R>> toEach(Call<R> step, Duration timeout) {
@@ -161,7 +167,8 @@ final class Promotion {
         }
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
                 link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
-        Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, toEach(transactions, Site.LONG), ended -> {});
+        Supplier<CompletableFuture<Done>> round =
+                Rounds.coordinators(job.site, toEach(transactions, Site.LONG), ended -> {});
         Supplier<CompletableFuture<Done>> noted = () -> round.get().thenApply(all -> {
             transactionsSettled = true;
             return all;
@@ -174,7 +181,9 @@ final class Promotion {
 
     private CompletableFuture<Done> settleGroups(Cuts cuts) {
         Steps.SettleGroups groups = new Steps.SettleGroups(link.at(), cuts);
-        return briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, toEach(groups, Site.LONG), found.rewoundGroups::addAll));
+        return briefly(
+                job.sleep(PATIENCE),
+                Rounds.coordinators(job.site, toEach(groups, Site.LONG), found.rewoundGroups::addAll));
     }
 
     /** Repeats a round until it is complete, or until it is time to go on without the stragglers. */

@@ -24,7 +24,8 @@ final class Stragglers {
     <R> CompletableFuture<R> unlessSilent(int broker, CompletableFuture<R> answer) {
         CompletableFuture<R> guarded = answer.copy();
         greetings
-                .computeIfAbsent(broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
+                .computeIfAbsent(
+                        broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
                 .whenComplete((greeted, failure) -> {
                     if (failure != null) {
                         site.sleep(Duration.ofMillis(100))

@@ -51,7 +51,8 @@ final class TakeBack {
         ask((renewals, witness) -> {
                     FailoverOrder failover = new FailoverOrder(
                             job.site, pilot, link, new Operator.StartFlip(link.name(), Kind.FAILOVER, false, 0, false));
-                    boolean stopped = renewals.quietMs() >= LeaseRules.silence(link.spec()).toMillis();
+                    boolean stopped = renewals.quietMs()
+                            >= LeaseRules.silence(link.spec()).toMillis();
                     if (mayHaveOpened(renewals)) {
                         return completedFuture(true);
                     }
@@ -110,6 +111,8 @@ final class TakeBack {
     private <T> CompletableFuture<T> ask(BiFunction<Renewals, Standing, T> judge) {
         return job.contacts
                 .tellWitness(link)
-                .thenCombine(job.contacts.askController(link), (witness, own) -> judge.apply(Renewals.of(own, witness), witness));
+                .thenCombine(
+                        job.contacts.askController(link),
+                        (witness, own) -> judge.apply(Renewals.of(own, witness), witness));
     }
 }

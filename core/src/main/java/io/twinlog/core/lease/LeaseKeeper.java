@@ -1,7 +1,5 @@
 package io.twinlog.core.lease;
 
-import io.twinlog.core.link.Arming;
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
@@ -11,9 +9,11 @@ import io.twinlog.core.lease.LeaseCalls.AskStandby;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
 import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import java.util.HashMap;

@@ -205,7 +205,11 @@ final class Promises {
         if (world.clock.millis() - cluster.promotingSince < STRAGGLER_MILLIS) {
             require(Invariant.COORDINATORS_SETTLED_BEFORE_OPENING, cluster, promoting, Steps.SettleGroups.class);
             if (!promoting.state().order().resumes()) {
-                require(Invariant.COORDINATORS_SETTLED_BEFORE_OPENING, cluster, promoting, Steps.SettleTransactions.class);
+                require(
+                        Invariant.COORDINATORS_SETTLED_BEFORE_OPENING,
+                        cluster,
+                        promoting,
+                        Steps.SettleTransactions.class);
             }
         }
         if (cuts.positions().byPartition().size() + cuts.pending().size() != SimBroker.TOPIC.partitions()) {

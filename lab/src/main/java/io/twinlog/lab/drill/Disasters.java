@@ -117,7 +117,12 @@ final class Disasters {
             sandbox.wipe(standby);
         }
         sandbox.start(standby);
-        sandbox.twinlog(writer, "link", "replace-standby", "--writer=" + sandbox.cluster(writer).peer(), "--vouch-peer-dead");
+        sandbox.twinlog(
+                writer,
+                "link",
+                "replace-standby",
+                "--writer=" + sandbox.cluster(writer).peer(),
+                "--vouch-peer-dead");
         sandbox.twinlog(standby, "rejoin");
     }
 

@@ -142,9 +142,10 @@ final class Scenario {
 
     private void replaceStandby(Step step) {
         Site standby = operator.writer().other();
-        narrator.accept(step == Step.REBUILD_STANDBY
-                ? "Installing " + standby + " again on empty disks."
-                : "Restoring " + standby + " from a backup.");
+        narrator.accept(
+                step == Step.REBUILD_STANDBY
+                        ? "Installing " + standby + " again on empty disks."
+                        : "Restoring " + standby + " from a backup.");
         operator.during("the replacement of " + standby, () -> disasters.replaceStandby(step, standby));
         saveDiskImage(standby);
     }
