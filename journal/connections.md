@@ -29,7 +29,7 @@ true, and they are now drained at once. **It was not the cause:** the same run s
 
 The cause is in `Selector.poll`. With TLS, the answer to the login can sit in the channel's buffer behind a fetch's answer. `poll` skips its wait only if the last
 call "made read progress", and reads by the authenticator do not count. Kafka's own clients poll again and again, so they lose milliseconds. Twinlog waited out its whole
-timeout. It now waits a millisecond at most while a login has bytes buffered. REAUTH_RESULT
+timeout. It now waits a millisecond at most while a login has bytes buffered. With a login every 3 s, two minutes then passed with no stall.
 
 ## Dialling
 
