@@ -11,6 +11,7 @@ import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
@@ -200,10 +201,18 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     /** Aborts those transactions, in the local epoch. */
     void abortBelow(long offset) {
+        endBelow(offset, Map.of());
+    }
+
+    /** @param committedEpochs by producer ID, the epoch of a transaction to commit instead */
+    void endBelow(long offset, Map<Long, Integer> committedEpochs) {
         for (ProducerState producer : openBelow(offset)) {
             // Its coordinator refuses what it still sends, and some clients cannot take a new epoch after their abort.
             short producerEpoch = (short) producer.producerEpoch();
-            var marker = new EndTransactionMarker(ControlRecordType.ABORT, Math.max(0, producer.coordinatorEpoch()));
+            boolean committed = committedEpochs.getOrDefault(producer.producerId(), -1) == producer.producerEpoch();
+            var marker = new EndTransactionMarker(
+                    committed ? ControlRecordType.COMMIT : ControlRecordType.ABORT,
+                    Math.max(0, producer.coordinatorEpoch()));
             append(
                     MemoryRecords.withEndTransactionMarker(
                             log().logEndOffset(),

@@ -4,12 +4,14 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LogTail;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.TransactionalId.State;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.transaction.TransactionLog;
+import org.jspecify.annotations.Nullable;
 
 /** The other cluster's transactional IDs in one partition, read ahead so that a promotion has little left to read. */
 final class ShadowedIds {
@@ -17,7 +19,12 @@ final class ShadowedIds {
     private final Map<String, Logged> latest = new HashMap<>();
     private int coordinatorEpoch = -1;
 
-    record Logged(Entry entry, long offset, int leaderEpoch) {}
+    /** @param decision the entry before it, if this one completes a transaction */
+    record Logged(
+            Entry entry,
+            long offset,
+            int leaderEpoch,
+            @Nullable Entry decision) {}
 
     /**
      * @param whole whether it reaches the recovery point
@@ -54,9 +61,13 @@ final class ShadowedIds {
         for (Record record : batch) {
             TransactionLog.ReadResult read = TransactionLog.read(record.key(), record.value());
             if (read instanceof TransactionLog.TxnRecord found) {
-                latest.put(
-                        found.transactionId(),
-                        new Logged(Entry.of(found.metadata()), record.offset(), coordinatorEpoch));
+                Entry entry = Entry.of(found.metadata());
+                Logged before = latest.get(entry.name());
+                boolean completes = before != null
+                        && before.entry().id().state() == State.ENDING
+                        && (entry.id().state() == State.COMMITTED || entry.id().state() == State.ABORTED);
+                Entry decision = before != null && completes ? before.entry() : null;
+                latest.put(entry.name(), new Logged(entry, record.offset(), coordinatorEpoch, decision));
             } else if (read instanceof TransactionLog.TxnTombstone expired) {
                 latest.remove(expired.transactionId());
             }

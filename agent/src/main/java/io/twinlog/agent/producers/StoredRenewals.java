@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.server.common.RequestLocal;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,28 @@ final class StoredRenewals {
 
     /** Gives the new producer ID, whose epoch is 0. Fails if the entry is no longer as judged, or the client must retry. */
     CompletableFuture<Long> renew(TransactionRequest asked, @Nullable Entry judged, int timeoutMs) {
+        RenewalMark mark = RenewalMark.of(asked.producerId(), asked.producerEpoch());
+        return store(
+                asked,
+                judged,
+                () -> newProducerId().thenApply(newId -> Entry.renewed(asked.id(), judged, newId, timeoutMs, mark)));
+    }
+
+    /** The same, but it gives the producer its old identity back. */
+    CompletableFuture<Long> restore(TransactionRequest asked, Entry judged) {
+        Entry restored =
+                judged.with(judged.id().restored(asked.producerEpoch())).updatedSince(System.currentTimeMillis());
+        return store(asked, judged, () -> CompletableFuture.completedFuture(restored));
+    }
+
+    private CompletableFuture<Long> store(
+            TransactionRequest asked, @Nullable Entry judged, Supplier<CompletableFuture<Entry>> next) {
         if (!room.tryAcquire()) {
             return CompletableFuture.failedFuture(new NoAnswer("too many renewals at once"));
         }
-        return newProducerId()
+        return next.get()
                 .thenApplyAsync(
-                        newId -> store(asked, judged, newId, timeoutMs),
-                        broker.threads().workers())
+                        entry -> replace(asked, judged, entry), broker.threads().workers())
                 .whenComplete((newId, failure) -> {
                     room.release();
                     if (failure != null && !(failure.getCause() instanceof NoAnswer)) {
@@ -68,14 +84,14 @@ final class StoredRenewals {
         return id;
     }
 
-    private long store(TransactionRequest asked, @Nullable Entry judged, long newId, int timeoutMs) {
-        RenewalMark mark = RenewalMark.of(asked.producerId(), asked.producerEpoch());
+    private long replace(TransactionRequest asked, @Nullable Entry judged, Entry next) {
+        long newId = next.id().producerId();
         Shard.loaded(broker, Shard.coordinator(broker).partitionFor(asked.id()))
                 .replace(List.of(asked.id()), (name, present) -> {
                     if (!Objects.equals(present, judged)) {
                         throw new NoAnswer("transactional ID " + name + " has changed");
                     }
-                    return Entry.renewed(name, present, newId, timeoutMs, mark);
+                    return next;
                 });
         LOG.info(
                 "Gave {} producer ID {} for {} at epoch {}",

@@ -10,6 +10,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Producers;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
@@ -26,6 +27,7 @@ import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import scala.Option;
 
 /**
@@ -62,9 +64,20 @@ public final class ProducerNotes {
                 && broker.view().protocol() >= ProtocolVersion.THIRD;
     }
 
+    private boolean leavesDeposed(Link link) {
+        return link.state().releasing()
+                && broker.view().protocol() >= ProtocolVersion.THIRD
+                && broker.attachmentNames(link.name()).contains(Change.LEAVES_DEPOSED);
+    }
+
+    /** Blocks. The commits that an old writer must complete before its link goes, as {@link #committedEpochs} gives them. */
+    public Map<Long, Integer> commitsToComplete(Link link, UnifiedLog log) {
+        return leavesDeposed(link) && TransactionParts.endsInTransaction(log) ? committedEpochs(link) : Map.of();
+    }
+
     /** Blocks until each coordinator that this broker leads has a note. The first note of a generation stands. */
     public synchronized void note(Link link) {
-        if (!applies(link)) {
+        if (!applies(link) && !leavesDeposed(link)) {
             return;
         }
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());

@@ -1,6 +1,7 @@
 package org.apache.kafka.controller;
 
 import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.controller.AgentFeature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -207,6 +208,7 @@ public final class TwinlogQuorum {
     }
 
     public Collection<ControllerRegistration> controllers() {
-        return controller.clusterControl().controllerRegistrations().values();
+        return AgentFeature.voters(
+                controller.clusterControl().controllerRegistrations().values(), raft);
     }
 }

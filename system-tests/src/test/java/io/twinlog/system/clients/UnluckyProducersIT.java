@@ -27,7 +27,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -121,7 +120,7 @@ class UnluckyProducersIT {
         sandbox.awaitPromotable(WEST);
         assertThat(west.produce(SEQUENCES, NEW_OTHER, 0, -1).errorCode()).isNotZero();
 
-        sandbox.twinlog(WEST, "switchover");
+        sandbox.twinlog(WEST, "switchover", "--abort-open-transactions");
 
         commitAfterFlip(stuck, TRANSFERS, "stuck after");
         assertThat(awaitTransfer(WEST, "stuck after")).containsExactly("stuck before", "stuck after");
@@ -182,9 +181,9 @@ class UnluckyProducersIT {
         TransactionDescription idle = west.describe("idle");
         assertThat(west.begin(idle, "idle", UNTOUCHED)).isEqualTo(Errors.NONE);
 
-        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-        assertThat(west.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 0)).isEqualTo(Errors.NONE);
+        assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.NONE);
         assertThat(west.commit(idle, "idle", OLD_END)).isEqualTo(Errors.NONE);
     }
 
@@ -236,7 +235,7 @@ class UnluckyProducersIT {
         commit(transactors.start(neighbour, 2), TRANSFERS, "neighbour");
         awaitTransfer(EAST, "neighbour");
         placeCoordinator(OFFLINE, List.of(103));
-        place(shadowOfAnotherCoordinator(), List.of(103));
+        east.place(shadowOfAnotherCoordinator(), List.of(103));
         sandbox.stop(LAST_BROKER);
         sandbox.awaitPromotable(EAST);
         sandbox.cut(WEST, EAST);
@@ -284,9 +283,9 @@ class UnluckyProducersIT {
 
     @Test
     @Order(8)
-    void theRejoinNamesALostTransactionWhoseCommitWasTakenForARepeat() {
+    void aCommitThatCannotBeJudgedIsNotConfirmedAndTheRejoinSaysIfItWasLost() {
         for (String id : List.of("repeats", "goes-on")) {
-            assertThat(east.commit(identities.get(id), id, OLD_END)).isEqualTo(Errors.NONE);
+            assertThat(east.commit(identities.get(id), id, OLD_END)).isEqualTo(Errors.PRODUCER_FENCED);
         }
         sandbox.heal(WEST);
         sandbox.start(WEST);
@@ -374,7 +373,7 @@ class UnluckyProducersIT {
     }
 
     private void placeCoordinator(String id, List<Integer> brokers) {
-        place(east.transactionLog(id), brokers);
+        east.place(east.transactionLog(id), brokers);
     }
 
     private TopicPartition shadowOfAnotherCoordinator() {
@@ -386,18 +385,6 @@ class UnluckyProducersIT {
                     .findFirst()
                     .orElseThrow();
             return new TopicPartition(shadow, east.transactionLog(OFFLINE).partition() == 0 ? 1 : 0);
-        }
-    }
-
-    private void place(TopicPartition partition, List<Integer> brokers) {
-        try (Admin admin = admin(EAST)) {
-            var replicas = Optional.of(new NewPartitionReassignment(brokers));
-            get(admin.alterPartitionReassignments(Map.of(partition, replicas)).all());
-            Await.until(
-                    LIMIT,
-                    () -> get(admin.listPartitionReassignments().reassignments())
-                            .isEmpty(),
-                    () -> partition + " has not moved");
         }
     }
 

@@ -75,7 +75,9 @@ class SecurityIT {
             "ReadHistory",
             "ListQuarantine",
             "ReadQuarantine",
-            "ListReads");
+            "ListReads",
+            "ReadNames",
+            "LocatePieces");
     private static final List<String> OPERATING = List.of(
             "CreateLink",
             "AlterLink",
@@ -87,7 +89,9 @@ class SecurityIT {
             "AcceptRestore",
             "PurgeQuarantine",
             "NoteReplay",
-            "NoteReplayRun");
+            "NoteReplayRun",
+            "PreviewAlter",
+            "NameClusters");
 
     private static Sandbox sandbox;
     private static Security security;
