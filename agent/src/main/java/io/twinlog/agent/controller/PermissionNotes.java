@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import java.util.stream.Stream;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.store.Json;
@@ -43,6 +44,13 @@ public final class PermissionNotes {
         });
         decoded = byText;
         return notes;
+    }
+
+    /** Every node reads these as it applies its metadata, so the others are not even decoded. */
+    public static Stream<Permission> imported(MetadataImage image) {
+        return stored(image).values().stream()
+                .filter(text -> text.contains("\"imported\":true"))
+                .map(text -> Json.read(text, Permission.class));
     }
 
     static Stamp stamp(TwinlogPermissions controller, String fingerprint) {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * controllers alike. Kafka has no ACL that could say so.
  */
 public final class ImportedAcls {
-    private static final PermissionNotes NOTES = new PermissionNotes();
     private static volatile Limits limits = new Limits(Set.of(), List.of());
 
     private record Limits(Set<StandardAcl> imported, List<LinkSpec> links) {}
@@ -38,8 +37,7 @@ public final class ImportedAcls {
                 return;
             }
             Set<StandardAcl> imported = delta.configsDelta().changes().containsKey(PermissionNotes.RESOURCE)
-                    ? NOTES.read(image).values().stream()
-                            .filter(note -> note.stamp().imported())
+                    ? PermissionNotes.imported(image)
                             .map(note -> AccessCodec.acl(note.entry()))
                             .collect(Collectors.toSet())
                     : limits.imported();

@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -54,6 +55,7 @@ final class PeerPermissions {
     private long settledNanos;
     private volatile @Nullable UUID merged;
     private volatile List<Problem> problems = List.of();
+    private volatile boolean keepsNoStamps;
 
     PeerPermissions(
             Broker broker,
@@ -71,6 +73,8 @@ final class PeerPermissions {
         if (running.tryLock()) {
             try {
                 merge();
+            } catch (Unsupported e) {
+                keepsNoStamps = true;
             } catch (NoAnswer | Refusal e) {
                 // The standby's sync of topics asks for the same, and reports why it fails.
                 LOG.debug("Permissions did not cross from cluster {}: {}", clusterId, e.getMessage());
@@ -93,6 +97,11 @@ final class PeerPermissions {
         } finally {
             running.unlock();
         }
+    }
+
+    /** Whether it runs an earlier release, which copies revocations without ever saying so. */
+    boolean keepsNoStamps() {
+        return keepsNoStamps;
     }
 
     List<Problem> problems() {
@@ -144,6 +153,7 @@ final class PeerPermissions {
         theirs.keySet().removeAll(offer.dropped());
         theirLedger.addAll(offer.ledger());
         received = offer.revision();
+        keepsNoStamps = false;
         return offer;
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -115,7 +116,7 @@ public final class Permissions implements Component {
 
     private Offers.Offer offer(Offers.ReadPermissions call) {
         if (!keepsStamps()) {
-            throw new NoAnswer("the other cluster's upgrade is unfinished");
+            throw Unsupported.by("node", "stamped permissions", "finish its cluster's upgrade");
         }
         return offers.answer(call, inventory.current());
     }
@@ -164,7 +165,11 @@ public final class Permissions implements Component {
         if (!broker.isDriver() || !keepsStamps()) {
             return;
         }
-        report.problems().addAll(peer(link.spec().peerClusterId()).problems());
+        PeerPermissions peer = peer(link.spec().peerClusterId());
+        report.problems().addAll(peer.problems());
+        if (peer.keepsNoStamps()) {
+            return;
+        }
         Inventory.Snapshot local = inventory.current();
         AccessScope scope = new AccessScope(link.spec(), local.staying());
         List<String> pending = local.permissions().values().stream()
