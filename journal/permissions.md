@@ -30,8 +30,12 @@ The stamps are settings of a second absent broker. The links' own resource is co
 
 The guard reviews the records that any operation of the controller plans, rather than a list of requests. So a new request that writes an ACL is fenced and stamped too.
 
-One more ACL beside 6,000 stores one note on the standby, counted in its controller's log, and only that entry crosses the line. Both drivers still read all their
-permissions once for each change, in memory; that was not timed.
+One more ACL beside 50,000 stores one note on the standby, counted in its controller's log, and the permissions' own call carries only that entry. Two costs remain: both drivers
+read all their permissions once for each change, in memory, and the writer's catalog of topics is sent again, as before. At a load average above 100 on 32 cores and a 40 ms round trip,
+such an ACL was listed on the standby after 0.7 to 1.1 s (three tries).
+
+A secured pair was upgraded from 0.2.1 one cluster at a time, with a switchover in between. At each stage a user and an ACL were made, changed and revoked, and all of it crossed. That run
+showed revocations as pending for as long as the standby ran 0.2.1, which cannot confirm them; they are now left out.
 
 ## A grant must not grow
 
@@ -57,7 +61,8 @@ An application that started right after its user was made could dial the standby
 one of Kafka's network threads, and holding the answer in the controller would block all that a broker forwards. So the broker holds its answer until the other cluster has
 merged. ACLs are not held: tools create thousands of them one by one.
 
-This is not the [unexplained refusal](authorization.md#an-unexplained-login-failure) of an unchanged credential, whose cause is still not known.
+This is not the [unexplained refusal](authorization.md#an-unexplained-login-failure) of an unchanged credential, whose cause is still not known. It was staged again, with 16,333 new logins
+at both clusters through 18 switchovers, at a load average of 130 to 280: none was refused.
 
 # The controller's share in the lease
 
