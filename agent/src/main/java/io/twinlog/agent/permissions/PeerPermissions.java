@@ -1,6 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -9,6 +8,7 @@ import io.twinlog.agent.sync.LocalAccess;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.permissions.MergePlan;

@@ -1,6 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -12,6 +11,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Ownership;
