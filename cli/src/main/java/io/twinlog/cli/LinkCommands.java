@@ -86,6 +86,13 @@ final class LinkCommands {
         @Mixin
         PolicyOptions policy;
 
+        @Option(
+                names = "--throttle",
+                paramLabel = "BYTES",
+                converter = Units.Bytes.class,
+                description = "The most that each broker copies a second while catching up, from the first byte.")
+        long throttle;
+
         @Option(names = "--dry-run", description = "Run every check, and create nothing.")
         boolean dryRun;
 
@@ -104,7 +111,8 @@ final class LinkCommands {
                     filters.groups(NameFilter.ALL),
                     filters.principals(NameFilter.ALL),
                     filters.followingListeners(List.of()),
-                    dryRun));
+                    dryRun,
+                    throttle));
             LinkInfo info = policy.apply(cluster, created, dryRun);
             if (!dryRun && (name != null || standbyName != null)) {
                 cluster.name(naming);

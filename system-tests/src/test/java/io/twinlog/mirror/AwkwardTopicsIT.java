@@ -144,7 +144,9 @@ class AwkwardTopicsIT {
     void aLinkThatFlippedMoreOftenDoesNotStopThisOneFromChanging() {
         east.create("solo", Map.of(), 101);
         sandbox.twinlog("east", "link", "alter", "--exclude-groups", "solo.*");
-        sandbox.createLink("solo", "east", "--topics", "solo", "--groups", "solo.*");
+        sandbox.createLink("solo", "east", "--topics", "solo", "--groups", "solo.*", "--throttle", "1MB");
+        assertThat(west.twinlog("link", "describe", "--link", "solo").findValuesAsText("throttle_bytes_per_second"))
+                .containsExactly("1000000");
         eventually()
                 .until(() -> west.twinlog("status", "--link", "solo")
                         .path("promotable")

@@ -31,7 +31,8 @@ public interface Operator {
             NameFilter groups,
             NameFilter principals,
             List<String> followingListeners,
-            boolean dryRun)
+            boolean dryRun,
+            long throttleBytesPerSecond)
             implements Call<LinkInfo> {}
 
     record LinkInfo(Link link, List<LocalCluster.Topic> topics) {}

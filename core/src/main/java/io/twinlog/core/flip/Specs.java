@@ -59,7 +59,7 @@ final class Specs {
                 create.groups(),
                 create.principals(),
                 create.followingListeners(),
-                0,
+                Math.max(0, create.throttleBytesPerSecond()),
                 false);
     }
 
