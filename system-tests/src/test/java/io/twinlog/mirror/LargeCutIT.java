@@ -35,7 +35,7 @@ class LargeCutIT {
             east.write(wide, List.of("kept=1"));
             east.write(lone, List.of("kept=1"));
             eventually().until(() -> west.read(wide).size() == 1 && west.read(lone).size() == 1);
-            eventually().until(() -> !sandbox.run("west", "check").stdout().contains("unprotected"));
+            eventually().until(() -> west.twinlog("status").at("/figures/unprotected_topics").asInt(-1) == 0);
             int absent = west.describe(lone).leader().id();
             sandbox.stop("west/" + absent);
             int leader = west.describe(wide).leader().id();
