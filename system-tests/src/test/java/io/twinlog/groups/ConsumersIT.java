@@ -106,7 +106,7 @@ class ConsumersIT {
         west = Clients.direct(sandbox, WEST);
         following = Clients.following(sandbox);
         east.admin(admin -> admin.createTopics(
-                        List.of(new NewTopic(ORDERS.topic(), 2, (short) 1), new NewTopic(JOBS.topic(), 1, (short) 1)))
+                        List.of(new NewTopic(ORDERS.topic(), 2, (short) 1), new NewTopic(JOBS.topic(), 2, (short) 1)))
                 .all());
         west.admin(admin -> admin.createTopics(List.of(new NewTopic(FOREIGN.topic(), 1, (short) 1)))
                 .all());
@@ -172,6 +172,8 @@ class ConsumersIT {
         });
         jobs.hold(true);
         east.produce(JOBS, 2000);
+        // Kafka has stored no start offset for a partition in which nothing was acknowledged.
+        east.produce(new TopicPartition(JOBS.topic(), 1), 5);
         east.reset("app-foreign", FOREIGN, 30);
         east.reset("app-stray", ORDERS, 10);
         west.awaitOffset("app-stray", ORDERS, 10);
@@ -204,6 +206,7 @@ class ConsumersIT {
         long first = jobs.read().get(0);
         jobs.hold(false);
         awaitJobs(west, first);
+        soon().until(() -> jobs.readElsewhere().size() == 5);
         long before = jobs.read().size();
         west.produce(JOBS, 1);
         awaitJobs(west, first);

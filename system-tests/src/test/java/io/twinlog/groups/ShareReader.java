@@ -2,6 +2,8 @@ package io.twinlog.groups;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -12,6 +14,7 @@ final class ShareReader extends Application {
     private final String group;
     private final String topic;
     private final List<Long> read = new CopyOnWriteArrayList<>();
+    private final Set<Long> readElsewhere = ConcurrentHashMap.newKeySet();
     private volatile boolean held;
 
     ShareReader(Clients clients, String group, String topic) {
@@ -21,10 +24,14 @@ final class ShareReader extends Application {
         start();
     }
 
-    /** The offsets that it was given, in order. */
+    /** The offsets that it was given in the first partition, in order. */
     List<Long> read() {
         checkAlive();
         return List.copyOf(read);
+    }
+
+    Set<Long> readElsewhere() {
+        return Set.copyOf(readElsewhere);
     }
 
     void hold(boolean still) {
@@ -40,7 +47,7 @@ final class ShareReader extends Application {
                 if (held) {
                     Thread.sleep(20);
                 } else {
-                    consumer.poll(Duration.ofMillis(50)).forEach(record -> read.add(record.offset()));
+                    consumer.poll(Duration.ofMillis(50)).forEach(record -> (record.partition() == 0 ? read : readElsewhere).add(record.offset()));
                 }
             }
         }

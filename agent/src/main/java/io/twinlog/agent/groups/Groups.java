@@ -96,7 +96,7 @@ public final class Groups implements Component {
     }
 
     private synchronized void syncShareGroups(Link link) {
-        if (link.phase().writerSide() && broker.protocolWith(link) >= ProtocolVersion.THIRD) {
+        if (link.phase().writerSide() && broker.view().protocol() >= ProtocolVersion.THIRD) {
             keepersOf(link).values().forEach(keeper -> shareGroups.sync(keeper.coordinator()));
         }
     }

@@ -46,7 +46,7 @@ final class ShareFetches {
         String group = request.body(ShareFetchRequest.class).data().groupId();
         LinkView view = broker.view();
         Link link = group == null ? null : view.linkOfGroup(group);
-        if (link == null || Shard.cuts(view, link) == null || broker.protocolWith(link) < ProtocolVersion.THIRD) {
+        if (link == null || Shard.cuts(view, link) == null || view.protocol() < ProtocolVersion.THIRD) {
             return false;
         }
         var question = new AwaitShareGroup(link.spec().id(), link.generation(), group);

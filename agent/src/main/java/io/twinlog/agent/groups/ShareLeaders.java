@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import kafka.server.share.SharePartition;
 import kafka.server.share.SharePartitionCache;
 import kafka.server.share.SharePartitionManager;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.server.share.SharePartitionKey;
 
 /** Asks partition leaders where a share group began. Kafka stores that only with the first acknowledgement. */
@@ -81,9 +83,10 @@ final class ShareLeaders {
     private Found find(FindShareStarts call) {
         SharePartitionCache cache = cache();
         List<Start> starts = new ArrayList<>();
-        for (PartitionId id : call.partitions()) {
-            SharePartition partition =
-                    cache.get(SharePartitionKey.getInstance(call.group(), LinkView.kafkaId(id.topic()), id.index()));
+        Set<PartitionId> asked = Set.copyOf(call.partitions());
+        for (TopicIdPartition cached : cache.topicIdPartitionsForGroup(call.group())) {
+            PartitionId id = new PartitionId(LinkView.id(cached.topicId()), cached.partition());
+            SharePartition partition = asked.contains(id) ? cache.get(new SharePartitionKey(call.group(), cached)) : null;
             if (partition != null
                     && run(() -> STATE.invoke(partition)).toString().equals("ACTIVE")) {
                 starts.add(new Start(id, (Long) run(() -> START.invoke(partition))));
