@@ -27,7 +27,7 @@ final class StoredOffsets {
      */
     static Set<String> clampAll(Shard shard, Cuts cuts, boolean allAreOld, List<CoordinatorRecord> records) {
         Set<String> rewound = new HashSet<>();
-        for (String group : shard.names()) {
+        for (String group : cuts.lossy() ? shard.names() : List.<String>of()) {
             for (Slot slot : shard.slots(group)) {
                 Commit commit = shard.offset(group, slot);
                 if (commit != null

@@ -50,13 +50,13 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
             Commit commit = entry.getValue();
             PartitionId partition = partitions.find(entry.getKey(), commit.topicId());
             Position end = partition == null ? null : cuts.positions().get(partition);
-            if (!own.test(entry.getKey())
-                    || (partition != null && cuts.pending().contains(partition))) {
+            boolean uncut = partition != null && (!cuts.lossy() || cuts.pending().contains(partition));
+            if (uncut || !own.test(entry.getKey())) {
                 kept.put(entry.getKey(), commit);
             } else if (end == null) {
                 readLost |= commit.offset() > 0;
             } else {
-                boolean beyond = cuts.lossy() && commit.offset() > end.offset();
+                boolean beyond = commit.offset() > end.offset();
                 kept.put(entry.getKey(), beyond ? commit.loweredTo(end) : commit);
                 readLost |= beyond;
             }

@@ -23,7 +23,7 @@ class ClampTest {
     private static final int EPOCH = EpochBands.firstEpoch(3);
     private static final Position END = new Position(900, EPOCH);
     private static final Cuts CUTS = new Cuts(5, true, new Positions(Map.of(CUT, END)), Set.of(PENDING));
-    private static final Cuts LOSSLESS = new Cuts(5, false, CUTS.positions(), Set.of());
+    private static final Cuts LOSSLESS = new Cuts(5, false, Positions.NONE, Set.of());
     private static final WriterGroup.Members NOBODY = new WriterGroup.Members(Set.of(), false);
 
     private static WriterGroup.Cut<String> cut(String topic, PartitionId partition, long offset) {
