@@ -33,6 +33,9 @@ would make the operator wait after the restart. So each broker notes the produce
 and a producer counts while that connection is open. This also gives its client ID and address for the refusal. A
 producer that is idle for long enough to lose its connections is missed.
 
+That missed clients that knew both clusters before the link: they took an ID from the standby and wrote only to the writer. One such link was accepted with 20 colliding
+IDs. The cause was read from the code. The connection on which an ID was issued now counts too.
+
 Nothing makes such a client take a new ID: on any error it only raises its epoch. And the writer's producer of the same ID
 must keep it, for its retries across a cut. So for old IDs alone, a batch that Kafka would take for a retry is compared with
 the stored one, and refused as out of order if its timestamp or its records differ. The client then starts a new epoch.

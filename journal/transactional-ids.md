@@ -1,5 +1,8 @@
 # Carrying transactional IDs across flips
 
+Release 0.3.0 replaced parts of this: see [crossing-transactions.md](crossing-transactions.md) and
+[aborting-after-a-failover.md](aborting-after-a-failover.md).
+
 ## Problem
 
 The new writer must tell three producers apart: a zombie, the live one, and the live one repeating a commit. It must still

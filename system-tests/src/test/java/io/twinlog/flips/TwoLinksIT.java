@@ -54,11 +54,11 @@ class TwoLinksIT {
                     // One transaction is open, and later one ID is idle, while the other link leaves and comes back.
                     begin(staying, LEDGER, "2");
                     switchOver(sandbox, ORDERS, WEST);
-                    commitAfterFlip(moving, ORDERS, "2");
+                    commit(moving, ORDERS, "2");
                     awaitPromotable(sandbox, ORDERS, EAST);
                     staying.commitTransaction();
                     switchOver(sandbox, ORDERS, EAST);
-                    commitAfterFlip(moving, ORDERS, "3");
+                    commit(moving, ORDERS, "3");
                     commit(staying, LEDGER, "3");
 
                     // The other way round: west gets a copy of an ID that goes on in east, and must not keep to it.
@@ -67,9 +67,9 @@ class TwoLinksIT {
                     moving.commitTransaction();
                     commit(moving, ORDERS, "5");
                     switchOver(sandbox, ORDERS, WEST);
-                    commitAfterFlip(moving, ORDERS, "6");
+                    commit(moving, ORDERS, "6");
                     switchOver(sandbox, LEDGER, EAST);
-                    commitAfterFlip(staying, LEDGER, "4");
+                    commit(staying, LEDGER, "4");
                 }
                 assertThatThrownBy(() -> commit(zombie, LEDGER, "zombie"))
                         .isInstanceOfAny(KafkaException.class, ExecutionException.class);
@@ -150,18 +150,6 @@ class TwoLinksIT {
     private static void commit(KafkaProducer<String, String> producer, String topic, String value) throws Exception {
         begin(producer, topic, value);
         producer.commitTransaction();
-    }
-
-    /** With several links, a producer may have to abort once after its own link's switchover. */
-    private static void commitAfterFlip(KafkaProducer<String, String> producer, String topic, String value)
-            throws Exception {
-        try {
-            commit(producer, topic, value);
-        } catch (ExecutionException failure) {
-            assertThat(failure).hasCauseInstanceOf(TransactionAbortableException.class);
-            producer.abortTransaction();
-            commit(producer, topic, value);
-        }
     }
 
     private static List<String> committed(Sandbox sandbox, String cluster, String topic) {

@@ -112,7 +112,7 @@ class LinkLifeIT {
     void oldProducersOnTheStandbyAreNamedUntilTheyRestart() throws Exception {
         west.create("own", 2, Map.of());
         writeOnStandby(() -> assertThatThrownBy(() -> sandbox.link(OWN_TOPICS))
-                .hasMessageContainingAll("'plain-app'", "'ledger-app'", "restart them"));
+                .hasMessageContainingAll("'plain-app'", "'ledger-app'", "'silent-app'", "restart them"));
         writeOnStandby(() -> sandbox.link(OWN_TOPICS));
         east.write("orders", 0, 1);
         long westRange =
@@ -130,8 +130,10 @@ class LinkLifeIT {
 
     private static void writeOnStandby(Runnable whileRunning) throws Exception {
         try (var plain = west.producer(Map.of("client.id", "plain-app"));
+                var silent = west.producer(Map.of("client.id", "silent-app", "transactional.id", "silent"));
                 var ledger = west.producer(Map.of("client.id", "ledger-app", "transactional.id", "ledger"))) {
             plain.send(new ProducerRecord<>("own", 0, null, "a")).get();
+            silent.initTransactions();
             ledger.initTransactions();
             ledger.beginTransaction();
             ledger.send(new ProducerRecord<>("own", 1, null, "b"));

@@ -260,7 +260,7 @@ class WholeTransactionsIT {
 
     @Test
     @Order(9)
-    void aSwitchoverKeepsEveryCommitAndAbortsWhatStaysOpen() throws Exception {
+    void aSwitchoverThatAbortsWhatIsOpenKeepsEveryCommit() throws Exception {
         sandbox.start(WEST);
         sandbox.twinlog(WEST, "rejoin");
         try (Transfers transfers = new Transfers(sandbox, EAST, "busy", 6, 8)) {
@@ -270,7 +270,7 @@ class WholeTransactionsIT {
             idler.send(new ProducerRecord<>("busy", "open", "open")).get();
             transfers.awaitMore(100);
 
-            sandbox.twinlog(WEST, "switchover");
+            sandbox.twinlog(WEST, "switchover", "--abort-open-transactions");
 
             idler.close(Duration.ZERO);
             try (Reader after = Crash.readSettled(sandbox, WEST, "busy")) {

@@ -1,5 +1,7 @@
 package io.twinlog.agent.sync;
 
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.AbstractResponse;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -32,7 +34,7 @@ final class SharedProducers {
     private final Broker broker;
     private final LocalMetadata metadata;
 
-    /** By connection: the producer that writes on it, if its ID is a shared one. */
+    /** By connection: the producer that got its ID or writes on it, if its ID is a shared one. */
     private final Map<String, Optional<String>> connections = new ConcurrentHashMap<>();
 
     /** To each broker: answers once it has applied this offset, and so issues no more shared IDs. */
@@ -44,6 +46,7 @@ final class SharedProducers {
         this.broker = broker;
         this.metadata = metadata;
         broker.requests().before(ApiKeys.PRODUCE, this::note);
+        broker.requests().after(ApiKeys.INIT_PRODUCER_ID, this::noteIssued);
         broker.calls().serve(ListSharedProducers.class, Access.NODE, (call, caller) -> list(call));
         broker.threads().repeat("producers", SWEEP_PAUSE, this::forgetClosed);
     }
@@ -73,14 +76,23 @@ final class SharedProducers {
             if (ProducerIdRanges.isShared(id) && !mayWrite(request)) {
                 return false;
             }
-            connections.put(
-                    connection,
-                    ProducerIdRanges.isShared(id)
-                            ? Optional.of("'" + request.header().clientId() + "' at "
-                                    + request.context().clientAddress().getHostAddress() + " (ID " + id + ")")
-                            : Optional.empty());
+            connections.put(connection, ProducerIdRanges.isShared(id) ? describe(request, id) : Optional.empty());
         }
         return false;
+    }
+
+    /** A client that knows both clusters may take its ID from one, and write only to the other. */
+    private AbstractResponse noteIssued(Request request, AbstractResponse response) {
+        long id = ((InitProducerIdResponse) response).data().producerId();
+        if (ProducerIdRanges.isShared(id)) {
+            connections.put(request.context().connectionId(), describe(request, id));
+        }
+        return response;
+    }
+
+    private static Optional<String> describe(Request request, long id) {
+        return Optional.of("'" + request.header().clientId() + "' at "
+                + request.context().clientAddress().getHostAddress() + " (ID " + id + ")");
     }
 
     /** Otherwise a client with no rights could keep a link from being created. */

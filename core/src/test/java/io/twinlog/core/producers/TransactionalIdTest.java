@@ -93,6 +93,26 @@ class TransactionalIdTest {
     }
 
     @Test
+    void aTransactionThatLeftOpenIsSupersededByHowItEnded() {
+        TransactionalId left = entry(5, State.OPEN, false).retired(1);
+        TransactionalId ended = entry(5, State.COMMITTED, false).retired(3);
+
+        assertThat(ended.supersedes(left, true)).isTrue();
+        assertThat(ended.supersedes(entry(5, State.ABORTED, false).carried(true, true), false))
+                .isTrue();
+    }
+
+    @Test
+    void onlyAnInterruptedEntrysOwnProducerIdIsGivenBack() {
+        TransactionalId interrupted = entry(5, State.OPEN, false).carried(false, true);
+
+        assertThat(interrupted.canRestore(ID, (short) 5)).isTrue();
+        assertThat(interrupted.canRestore(ID + 1, (short) 5)).isFalse();
+        assertThat(interrupted.canRestore(ID, TransactionalId.CLOSED_EPOCH)).isFalse();
+        assertThat(interrupted.restored((short) 5).canRestore(ID, (short) 5)).isFalse();
+    }
+
+    @Test
     void aCommitThatChangedTheProducerIdSucceedsAgain() {
         TransactionalId carried = entry(0, State.COMMITTED, true).carried(false, true);
 

@@ -1,0 +1,53 @@
+# An abort that works in every library, and no commit confirmed on a guess
+
+## The problem
+
+After a failover each transactional producer must abort once. 0.2.1 made it take a new producer ID by refusing requests with
+`UNKNOWN_PRODUCER_ID`, which had been chosen on Java 3.9, Java 4.4 and librdkafka, under a loop that aborts on anything.
+
+| Library | What it did with that |
+|---|---|
+| Java 2.8 to 3.9 | Throws a subclass of `OutOfOrderSequenceException`, which the javadoc's loop takes as fatal |
+| Sarama | Takes a new ID only after its abort has succeeded, and the abort was refused |
+| kafkajs, aiokafka | Never take a new ID |
+
+## The rule
+
+Adding partitions succeeds without effect, writes and commits fail, and the abort succeeds. Whoever then asks for an ID gets a new one. Whoever
+begins again without asking gets its old one back. No library is recognised by name but Java's, which is made to ask: with
+`INVALID_PRODUCER_ID_MAPPING` before 4.0, where that is abortable, and as before from 4.0 on, where it is fatal.
+
+Going on under the old identity took three more changes:
+
+- The cut's abort markers keep the producer's epoch. They used to raise it, to fence the rest of the transaction, but the coordinator's
+  verification does that already, and `check` fails without it.
+- A transaction's first batch in a partition may have any sequence number, if the producer's last batch there is from an earlier generation. The failover may have lost
+  batches, and kafkajs gives a failed batch's numbers to the next.
+- For the same reason a batch that the cut aborted is never taken for a new one's first copy. That record would have been acknowledged, committed and absent.
+
+Giving every producer its old identity back would spare Java 3.x its second abort. But the lost records may hold later epochs of that ID, which the new writer
+would issue again. So it is the fallback, and the next start of such an ID gets a new one.
+
+## The commit that cannot be judged
+
+[Under one epoch](transactional-ids.md#version-1-commits-cannot-always-be-judged), a repeat of a commit that survived looks like the commit of a transaction that was lost. 0.2.1
+confirmed it and left a note in the history. A librdkafka producer that rested before its last transaction showed the result: a commit first sent after the failover
+succeeded, and its record was absent.
+
+| Answer | Wrong when | Cost |
+|---|---|---|
+| Committed | The transaction was lost, which is the likelier case | A payment that is confirmed and absent |
+| Abortable | The first answer was lost | A payment that is sent twice |
+| No answer | Never | The documented loops repeat a commit for ever |
+| Fenced | Never: stock Kafka also fences the repeat of a commit that went through | The application makes a new producer. Chosen |
+
+## A zombie after a long outage
+
+An entry kept the time of its last use as the shadow showed it. After an outage longer than `transactional.id.expiration.ms`, the new writer expired it at once, and
+took whoever came first for a producer born in the lost records. A failover now renews the time of entries that are over half that old. Recent ones keep it, since the
+rejoin judges a doubtful commit by it.
+
+## Left as it is
+
+If a new instance's start is itself lost, the instance that it fenced is the live one as far as the new writer can know. Only holding the answer to each start until the standby has it
+would prevent that, and no producer could then start while the standby is away.
