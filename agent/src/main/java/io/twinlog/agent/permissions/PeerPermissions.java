@@ -15,6 +15,7 @@ import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Update;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -184,6 +185,15 @@ final class PeerPermissions {
                     keyless.stream()
                             .map(entry -> local.permissions().get(entry.fingerprint()))
                             .anyMatch(ours -> ours == null || !ours.exists())));
+        }
+        List<String> leftovers = plan.onlyOnStandby(local.permissions(), theirs);
+        if (!leftovers.isEmpty()) {
+            found.add(new Problem(
+                    "access-differs",
+                    false,
+                    "Only the standby has " + Names.some(leftovers)
+                            + ", from before the link. A flip would give them to both clusters.",
+                    "Delete them on the standby, or exclude their principals from the link."));
         }
         return found;
     }

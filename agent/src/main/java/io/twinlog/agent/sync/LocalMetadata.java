@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -74,6 +75,10 @@ final class LocalMetadata {
 
     Seen seen() {
         return seen;
+    }
+
+    Optional<TopicImage> topic(UUID id) {
+        return Optional.ofNullable(seen.image().topics().getTopic(LinkView.kafkaId(id)));
     }
 
     /** Blocks until this broker has all that its controller had committed. */
@@ -137,6 +142,10 @@ final class LocalMetadata {
         return Arrays.stream(Shadow.values())
                 .flatMap(shadow -> describe(image, shadow.topic(link)).stream())
                 .collect(Collectors.toMap(TopicSpec::name, topic -> topic));
+    }
+
+    Optional<TopicSpec> describe(String name) {
+        return describe(seen.image(), name);
     }
 
     private static Optional<TopicSpec> describe(MetadataImage image, String name) {

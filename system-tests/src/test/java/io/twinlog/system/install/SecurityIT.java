@@ -70,12 +70,16 @@ class SecurityIT {
     private static final List<String> LOOKING = List.of(
             "ListLinks",
             "DescribeLink",
+            "ListPermissions",
             "Status",
             "FollowFlip",
             "ReadHistory",
+            "ListDeletedTopics",
             "ListQuarantine",
             "ReadQuarantine",
-            "ListReads");
+            "ListReads",
+            "ReadNames",
+            "LocatePieces");
     private static final List<String> OPERATING = List.of(
             "CreateLink",
             "AlterLink",
@@ -84,10 +88,13 @@ class SecurityIT {
             "StartFlip",
             "ContinueAlone",
             "AcceptDeletion",
+            "RestoreTopic",
             "AcceptRestore",
             "PurgeQuarantine",
             "NoteReplay",
-            "NoteReplayRun");
+            "NoteReplayRun",
+            "PreviewAlter",
+            "NameClusters");
 
     private static Sandbox sandbox;
     private static Security security;

@@ -1,12 +1,12 @@
 package io.twinlog.lab.drill.plan;
 
+import io.twinlog.client.SettingsFile;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.Spelling;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
@@ -65,7 +65,7 @@ public final class Profiles {
             return new Profiles(builtIn(name), seed).build();
         }
         try {
-            return parse(new String(Files.readAllBytes(Path.of(nameOrFile)), StandardCharsets.UTF_8), seed);
+            return parse(SettingsFile.text(Path.of(nameOrFile)), seed);
         } catch (IOException e) {
             throw new Refusal("'%s' is neither a readable file nor a profile; did you mean '%s'?"
                     .formatted(nameOrFile, Spelling.nearest(name, NAMES)));
