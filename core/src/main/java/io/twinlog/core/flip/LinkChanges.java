@@ -202,7 +202,10 @@ final class LinkChanges {
     }
 
     private CompletableFuture<Done> deleteAlone(Link link, String orderedBy) {
-        if (link.state().inOffice()) {
+        // An old writer's coordinators still know its transactions, and finish them once the link is gone.
+        boolean deposedWhole = link.phase() == Phase.DEPOSED
+                && Logbook.unfinishedCuts(site, link).isEmpty();
+        if (link.state().inOffice() || deposedWhole) {
             checkAllCut(link);
             return Logbook.remove(site, link, archive, "The link was deleted by " + orderedBy + ".");
         }

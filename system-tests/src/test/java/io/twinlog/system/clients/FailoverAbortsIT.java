@@ -8,6 +8,8 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.kafka.common.serialization.StringSerializer;
+import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -41,10 +43,11 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Transactions that a failover aborts, and the rejoins after it. Each test ends with the other cluster writing. */
+/** Transactions that a failover aborts, and the rejoins after it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FailoverAbortsIT {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
     private static final Duration EXPIRATION = Duration.ofSeconds(40);
     private static final String AHEAD = "ahead";
     private static final String BEHIND = "behind";
@@ -102,7 +105,7 @@ class FailoverAbortsIT {
 
         try (Wire wire = wire()) {
             assertThat(wire.begin(held, id, TRANSFERS)).isEqualTo(Errors.NONE);
-            assertThat(wire.produceUntilAnswered(BEHIND, held, id, 0, "cut")).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+            assertThat(wire.produceUntilAnswered(BEHIND, held, id, 0, "cut")).isEqualTo(Errors.TRANSACTION_ABORTABLE);
             assertThat(wire.commit(held, id, OLDEST_END)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
             assertThat(wire.end(held, id, OLDEST_END, false)).isEqualTo(Errors.NONE);
 
@@ -182,6 +185,29 @@ class FailoverAbortsIT {
         assertThatThrownBy(() -> send(zombie, TRANSFERS, "zombie")).isInstanceOf(KafkaException.class);
         assertThatThrownBy(zombie::abortTransaction).isInstanceOf(ProducerFencedException.class);
         commitAfterFlip(successor, TRANSFERS, "successor after");
+        rejoin();
+    }
+
+    @Test
+    @Order(4)
+    void anOldWriterWhoseLinkIsDeletedEndsItsTransactionsAsPlainKafkaDoes() {
+        Map<String, Object> settings = sandbox.clientSettings(sandbox.cluster(writer).direct());
+        settings.putAll(Map.of("transactional.id", "left", "transaction.timeout.ms", 600_000));
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.initTransactions();
+            begin(producer, 7);
+            sandbox.twinlog(standby(), "failover", "--depose-live-writer");
+            Await.until(
+                    LIMIT,
+                    () -> sandbox.twinlog(writer, "status").path("phase").asText().equalsIgnoreCase("deposed"),
+                    () -> "the old writer has not heard of the failover");
+
+            sandbox.twinlog(writer, "link", "delete");
+
+            producer.commitTransaction();
+        }
+        assertThat(stableOffset()).isEqualTo(7);
+        assertThat(awaitValue(writer, TRANSFERS, "7")).containsOnlyOnce("7");
     }
 
     @SuppressWarnings("removal")
