@@ -32,4 +32,5 @@ have got that old answer at the next flip, and kept its open transactions. The m
 ## What it costs
 
 A link cannot be deleted while a partition of the standby has no leader, or one of the writer waits for its cut. Group offsets are not
-clamped, and a commit whose markers an old writer had only half written when it died stays torn in that cluster's copy.
+clamped. The cut tore a commit whose markers an old writer had only half written. Since its markers are [parked](crossing-transactions.md) and no longer dropped,
+a deposed writer needs no cut: its link is removed, and its coordinators finish what they had begun.
