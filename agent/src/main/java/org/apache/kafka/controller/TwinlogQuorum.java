@@ -2,6 +2,7 @@ package org.apache.kafka.controller;
 
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.controller.AgentFeature;
+import io.twinlog.agent.controller.QuietReplays;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public final class TwinlogQuorum {
         this.features = Private.get(FEATURE_CONTROL, controller, FeatureControlManager.class);
         this.producerIds = Private.get(PRODUCER_ID_CONTROL_MANAGER, controller, ProducerIdControlManager.class);
         this.raft = Private.get(RAFT_CLIENT, controller, RaftClient.class);
+        QuietReplays.install(controller.configurationControl());
     }
 
     public Controller controller() {
