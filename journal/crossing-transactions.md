@@ -35,5 +35,5 @@ None of the alternatives was built.
 
 - **Producers stayed on the old writer for ever.** The new check of answers replaced "not the coordinator", which sends a client away, by "loading",
   which keeps it. The first run of the system test hung on it.
-- **An offset seemed lost on the way back.** The logs showed it written, aborted, written again and committed, as designed. The test had asked for all of
-  a group's offsets, and Kafka waits for a pending marker only on partitions that are named or already have an offset.
+- **An offset seemed lost on the way back.** The logs showed it written, aborted, written again and committed, as designed. The test read it with the admin client, which
+  leaves out a partition whose marker is outstanding. A consumer waits for it.

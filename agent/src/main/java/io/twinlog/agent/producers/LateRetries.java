@@ -59,16 +59,20 @@ public final class LateRetries implements Component {
     /** A client that numbers its batches anew after an abort must not have one taken for a batch that the cut aborted. */
     public static Optional<BatchMetadata> confirm(ProducerStateEntry last, RecordBatch sent, BatchMetadata stored) {
         Broker broker = Broker.running();
-        if (broker == null
-                || !sent.isTransactional()
-                || stored.firstOffset() >= last.currentTxnFirstOffset().orElse(Long.MAX_VALUE)) {
+        long begun = last.currentTxnFirstOffset().orElse(Long.MAX_VALUE);
+        if (broker == null || !sent.isTransactional() || stored.firstOffset() >= begun) {
             return Optional.of(stored);
         }
         UnifiedLog log = FalseRetries.appendedLog();
         Link link = broker.view().linkOfTopic(log.topicPartition().topic());
-        return link != null && SequenceGaps.bandAt(log, stored.lastOffset()) < link.generation()
-                ? Optional.empty()
-                : Optional.of(stored);
+        if (link == null || SequenceGaps.bandAt(log, stored.lastOffset()) >= link.generation()) {
+            return Optional.of(stored);
+        }
+        return last.batchMetadata().stream()
+                .filter(later -> later.firstOffset() >= begun
+                        && later.firstSeq() == sent.baseSequence()
+                        && later.lastSeq() == sent.lastSequence())
+                .findFirst();
     }
 
     /** Runs under the log's lock, so the search is made elsewhere and a later retry gets its outcome. */

@@ -298,18 +298,8 @@ class CrossingTransactionsIT {
         return new ConsumerGroupMetadata("linked-" + id);
     }
 
-    /** Waits for the transaction's marker. */
     private Long offset(String id) {
-        try (Admin admin = admin(writer)) {
-            OffsetAndMetadata committed = get(admin.listConsumerGroupOffsets(
-                                    Map.of(
-                                            "linked-" + id,
-                                            new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(INPUT))),
-                                    new ListConsumerGroupOffsetsOptions().requireStable(true))
-                            .partitionsToOffsetAndMetadata())
-                    .get(INPUT);
-            return committed == null ? null : committed.offset();
-        }
+        return Stored.committed(sandbox.cluster(writer).direct(), "linked-" + id, INPUT);
     }
 
     private KafkaProducer<String, String> producer(String id, int protocol) {

@@ -83,9 +83,46 @@ class FailoverAbortsIT {
         Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
     }
 
-    /** As kafkajs and aiokafka do. The first numbers a failed batch's successor as it numbered that batch. */
+    /** Kafka's abort of the old transaction is refused for good by the offsets log, which knows a later epoch. */
     @Test
     @Order(1)
+    void aRejoinEndsAlthoughTheTransactionLogLostMoreThanTheOffsetsLog() throws Exception {
+        String id = "pipeline";
+        KafkaProducer<String, String> producer = transactors.start(id, 2);
+        begin(producer, 1);
+        Path log = transactionLog(id);
+        long whileOpen = Files.size(log);
+        producer.commitTransaction();
+        for (int offset = 2; offset <= 4; offset++) {
+            begin(producer, offset);
+            producer.commitTransaction();
+        }
+        awaitStandby();
+        begin(producer, 5);
+        sandbox.kill(writer);
+        try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+            file.truncate(whileOpen);
+        }
+
+        failOver();
+        rejoin();
+        writer = standby();
+        sandbox.twinlog(writer, "switchover");
+
+        assertThat(stableOffset()).isEqualTo(4);
+        assertThatThrownBy(producer::commitTransaction).isInstanceOf(KafkaException.class);
+        producer.abortTransaction();
+        begin(producer, 6);
+        producer.commitTransaction();
+        assertThat(stableOffset()).isEqualTo(6);
+        assertThat(awaitValue(writer, TRANSFERS, "6"))
+                .filteredOn(value -> value.length() == 1)
+                .containsExactly("1", "2", "3", "4", "6");
+    }
+
+    /** As kafkajs and aiokafka do. The first numbers a failed batch's successor as it numbered that batch. */
+    @Test
+    @Order(2)
     void aClientThatCannotTakeANewIdentityAbortsAndGoesOnWithItsOldOne() throws Exception {
         String id = "simple";
         transactors.start(id, 1);
@@ -126,43 +163,6 @@ class FailoverAbortsIT {
                     .isNotEqualTo(held.producerId());
         }
         rejoin();
-    }
-
-    /** Kafka's abort of the old transaction is refused for good by the offsets log, which knows a later epoch. */
-    @Test
-    @Order(2)
-    void aRejoinEndsAlthoughTheTransactionLogLostMoreThanTheOffsetsLog() throws Exception {
-        String id = "pipeline";
-        KafkaProducer<String, String> producer = transactors.start(id, 2);
-        begin(producer, 1);
-        Path log = transactionLog(id);
-        long whileOpen = Files.size(log);
-        producer.commitTransaction();
-        for (int offset = 2; offset <= 4; offset++) {
-            begin(producer, offset);
-            producer.commitTransaction();
-        }
-        awaitStandby();
-        begin(producer, 5);
-        sandbox.kill(writer);
-        try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
-            file.truncate(whileOpen);
-        }
-
-        failOver();
-        rejoin();
-        writer = standby();
-        sandbox.twinlog(writer, "switchover");
-
-        assertThat(stableOffset()).isEqualTo(4);
-        assertThatThrownBy(producer::commitTransaction).isInstanceOf(KafkaException.class);
-        producer.abortTransaction();
-        begin(producer, 6);
-        producer.commitTransaction();
-        assertThat(stableOffset()).isEqualTo(6);
-        assertThat(awaitValue(writer, TRANSFERS, "6"))
-                .filteredOn(value -> value.length() == 1)
-                .containsExactly("1", "2", "3", "4", "6");
     }
 
     @Test
@@ -218,14 +218,8 @@ class FailoverAbortsIT {
                 Map.of(INPUT, new OffsetAndMetadata(offset)), new ConsumerGroupMetadata("pipeline"));
     }
 
-    private long stableOffset() {
-        try (Admin admin = admin()) {
-            return get(admin.listConsumerGroupOffsets(
-                                    "pipeline", new ListConsumerGroupOffsetsOptions().requireStable(true))
-                            .partitionsToOffsetAndMetadata())
-                    .get(INPUT)
-                    .offset();
-        }
+    private Long stableOffset() {
+        return Stored.committed(sandbox.cluster(writer).direct(), "pipeline", INPUT);
     }
 
     /** Its last segment. */

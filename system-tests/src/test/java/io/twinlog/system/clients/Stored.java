@@ -1,5 +1,7 @@
 package io.twinlog.system.clients;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.Set;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +51,15 @@ record Stored(String topic, int partition, long offset, String value) {
                 readAll(bootstrapServers, topic).stream().map(Stored::value).toList();
         Await.until(LIMIT, () -> values.get().contains(last), () -> bootstrapServers + " does not show " + last);
         return values.get();
+    }
+
+    /** A group's offset, once no transaction's marker is outstanding; null if it has none. */
+    static Long committed(String bootstrapServers, String group, TopicPartition partition) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", bootstrapServers, "group.id", group);
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            OffsetAndMetadata committed = consumer.committed(Set.of(partition)).get(partition);
+            return committed == null ? null : committed.offset();
+        }
     }
 
     long number() {
