@@ -8,7 +8,6 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.kafka.common.serialization.StringSerializer;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
@@ -33,6 +31,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -191,7 +190,8 @@ class FailoverAbortsIT {
     @Test
     @Order(4)
     void anOldWriterWhoseLinkIsDeletedEndsItsTransactionsAsPlainKafkaDoes() {
-        Map<String, Object> settings = sandbox.clientSettings(sandbox.cluster(writer).direct());
+        Map<String, Object> settings =
+                sandbox.clientSettings(sandbox.cluster(writer).direct());
         settings.putAll(Map.of("transactional.id", "left", "transaction.timeout.ms", 600_000));
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             producer.initTransactions();
@@ -199,7 +199,10 @@ class FailoverAbortsIT {
             sandbox.twinlog(standby(), "failover", "--depose-live-writer");
             Await.until(
                     LIMIT,
-                    () -> sandbox.twinlog(writer, "status").path("phase").asText().equalsIgnoreCase("deposed"),
+                    () -> sandbox.twinlog(writer, "status")
+                            .path("phase")
+                            .asText()
+                            .equalsIgnoreCase("deposed"),
                     () -> "the old writer has not heard of the failover");
 
             sandbox.twinlog(writer, "link", "delete");

@@ -1,14 +1,14 @@
 package io.twinlog.system.clients;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.Set;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
