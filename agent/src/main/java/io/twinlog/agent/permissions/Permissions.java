@@ -11,6 +11,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Ownership;
@@ -115,7 +116,7 @@ public final class Permissions implements Component {
 
     private Offers.Offer offer(Offers.ReadPermissions call) {
         if (!keepsStamps()) {
-            throw new NoAnswer("the other cluster's upgrade is unfinished");
+            throw Unsupported.by("node", "stamped permissions", "finish its cluster's upgrade");
         }
         return offers.answer(call, inventory.current());
     }
@@ -164,7 +165,11 @@ public final class Permissions implements Component {
         if (!broker.isDriver() || !keepsStamps()) {
             return;
         }
-        report.problems().addAll(peer(link.spec().peerClusterId()).problems());
+        PeerPermissions peer = peer(link.spec().peerClusterId());
+        report.problems().addAll(peer.problems());
+        if (peer.keepsNoStamps()) {
+            return;
+        }
         Inventory.Snapshot local = inventory.current();
         AccessScope scope = new AccessScope(link.spec(), local.staying());
         List<String> pending = local.permissions().values().stream()
