@@ -5,6 +5,7 @@ import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.store.Json;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.metadata.ConfigRecord;
@@ -43,6 +44,13 @@ public final class PermissionNotes {
         });
         decoded = byText;
         return notes;
+    }
+
+    /** Every node reads these as it applies its metadata, so the others are not even decoded. */
+    public static Stream<Permission> imported(MetadataImage image) {
+        return stored(image).values().stream()
+                .filter(text -> text.contains("\"imported\":true"))
+                .map(text -> Json.read(text, Permission.class));
     }
 
     static Stamp stamp(TwinlogPermissions controller, String fingerprint) {
