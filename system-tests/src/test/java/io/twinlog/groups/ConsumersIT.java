@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -208,8 +209,12 @@ class ConsumersIT {
         awaitJobs(west, first);
         soon().until(() -> jobs.readElsewhere().size() == 5);
         long before = jobs.read().size();
-        west.produce(JOBS, 1);
-        awaitJobs(west, first);
+        // Kafka stores a start offset with the next acknowledgement.
+        soon().until(() -> {
+            west.produce(JOBS, 1);
+            var stored = west.admin(admin -> admin.listShareGroupOffsets(Map.of("app-queue", new ListShareGroupOffsetsSpec())).partitionsToOffsetInfo("app-queue")).get(JOBS);
+            return stored != null && stored.startOffset() > first + 2000;
+        });
 
         switchOver(EAST);
         east.produce(JOBS, 10);

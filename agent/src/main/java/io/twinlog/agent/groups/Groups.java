@@ -39,7 +39,7 @@ import org.apache.kafka.image.TopicImage;
 /** Consumer groups in one broker: a {@link Keeper} for each link and coordinator, and the steps that the driver asks for. */
 public final class Groups implements Component {
     private static final long STEP_WAIT_MILLIS = 3000;
-    private static final long SHARE_WAIT_MILLIS = 200;
+    private static final long SHARE_WAIT_MILLIS = 1000;
     private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
     private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
     private static final long RECONCILE_POLL_MILLIS = 10;
