@@ -27,6 +27,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
@@ -215,6 +216,18 @@ record Site(Sandbox sandbox, String name) {
         admin(admin -> admin.incrementalAlterConfigs(
                         Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
                 .all());
+    }
+
+    ConfigEntry setting(String topic, String name) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        return admin(admin -> admin.describeConfigs(List.of(resource)).all())
+                .get(resource)
+                .get(name);
+    }
+
+    OffsetAndMetadata committed(String group, TopicPartition partition) {
+        return admin(admin -> admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+                .get(partition);
     }
 
     void deleteBefore(TopicPartition partition, long offset) {

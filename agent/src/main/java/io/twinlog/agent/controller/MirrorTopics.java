@@ -21,11 +21,13 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.controller.TwinlogQuorum;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.apache.kafka.storage.internals.log.LogConfig;
 
 /**
  * Makes and drops the standby's topics, and makes Twinlog's own. Kafka checks each one, and a copy then gets
@@ -37,10 +39,12 @@ final class MirrorTopics {
 
     private final MetadataLog log;
     private final TwinlogQuorum quorum;
+    private final Policies policies;
 
     MirrorTopics(MetadataLog log) {
         this.log = log;
         this.quorum = log.quorum();
+        this.policies = new Policies(quorum);
     }
 
     Map<String, String> apply(ControllerCalls.MirrorTopics call, Batch batch) {
@@ -80,7 +84,24 @@ final class MirrorTopics {
             records.addAll(
                     quorum.planPartitions(topic.name(), Math.min(topic.partitions(), partitions + MAX_NEW_PARTITIONS)));
         }
-        return records;
+        return records.isEmpty() ? restate(topic) : records;
+    }
+
+    /**
+     * The asker sees other settings than the controller has. A broker that replays a topic's creation and deletion at once,
+     * as at its start, keeps that topic's settings for the next of the same name.
+     */
+    private List<ApiMessageAndVersion> restate(TopicSpec topic) {
+        return LogConfig.configKeys().keySet().stream()
+                .filter(key -> !TopicSettings.isLocal(key))
+                .map(key -> new ApiMessageAndVersion(
+                        new ConfigRecord()
+                                .setResourceType(ConfigResource.Type.TOPIC.id())
+                                .setResourceName(topic.name())
+                                .setName(key)
+                                .setValue(topic.settings().get(key)),
+                        (short) 0))
+                .toList();
     }
 
     private List<ApiMessageAndVersion> create(TopicSpec topic, Uuid id) {
@@ -116,13 +137,12 @@ final class MirrorTopics {
         return Map.of();
     }
 
-    private List<ApiMessageAndVersion> planTopic(
-            String name, int partitions, short replicas, Map<String, String> settings) {
+    List<ApiMessageAndVersion> planTopic(String name, int partitions, short replicas, Map<String, String> settings) {
         CreatableTopic request =
                 new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);
         settings.forEach((key, value) ->
                 request.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
-        return quorum.planTopic(request);
+        return policies.without(() -> quorum.planTopic(request));
     }
 
     private List<ApiMessageAndVersion> reconfigure(TopicSpec topic) {
@@ -132,7 +152,7 @@ final class MirrorTopics {
                 .filter(key -> !TopicSettings.isLocal(key))
                 .forEach(key -> changes.put(key, Map.entry(AlterConfigOp.OpType.DELETE, "")));
         topic.settings().forEach((key, value) -> changes.put(key, Map.entry(AlterConfigOp.OpType.SET, value)));
-        return quorum.planSettings(resource, changes);
+        return policies.without(() -> quorum.planSettings(resource, changes));
     }
 
     Map<String, String> drop(ControllerCalls.DropTopics call, Batch batch) {
