@@ -172,7 +172,11 @@ final class Aligner {
                 changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
         noteForFollowers(link, saved);
-        refills.begin(link, sourceEnds(saved.stream().filter(Plan::copiesAgain)));
+        Set<Leader> whole = saved.stream()
+                .filter(plan -> replacesWholeCopy(link, plan))
+                .map(plan -> plan.copy().leader)
+                .collect(Collectors.toSet());
+        refills.begin(link, sources(saved.stream().filter(Plan::copiesAgain)), whole);
         attach(
                 link,
                 inParallel(saved, repairs, this::apply).stream()
@@ -229,8 +233,15 @@ final class Aligner {
         return waits;
     }
 
-    private static Map<Leader, Refills.Refill> sourceEnds(Stream<Plan> plans) {
-        return plans.collect(Collectors.toMap(plan -> plan.copy().leader, plan -> Refills.Refill.from(plan.source())));
+    private boolean replacesWholeCopy(Link link, Plan plan) {
+        return plan.alignment().restart() == Restart.SOURCE_CLEANED
+                && !plan.hasSuffix()
+                && plan.copy().shadow == null
+                && !refills.isUnderWay(link, plan.copy().leader);
+    }
+
+    private static Map<Leader, SourceLogs.SourceLog> sources(Stream<Plan> plans) {
+        return plans.collect(Collectors.toMap(plan -> plan.copy().leader, Plan::source));
     }
 
     private Plan plan(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source, Alignment.Log own) {
@@ -271,7 +282,7 @@ final class Aligner {
             return;
         }
         orPostpone(refilled.stream().map(Plan::copy).toList(), () -> {
-            Map<Leader, Refills.Step> steps = refills.prepare(link, sourceEnds(refilled.stream()));
+            Map<Leader, Refills.Step> steps = refills.prepare(link, sources(refilled.stream()));
             for (Plan plan : refilled) {
                 Copy copy = plan.copy();
                 switch (Objects.requireNonNull(steps.get(copy.leader))) {

@@ -106,7 +106,13 @@ final class Cutter {
 
     private CompletableFuture<Optional<Suffix>> cut(Link link, Leader leader) {
         // A wait for the quarantine must not hold up the partitions that drop nothing, so those use other threads.
-        return CompletableFuture.supplyAsync(() -> findCut(link, leader), inspections)
+        return CompletableFuture.supplyAsync(() -> refills.replaced.needed(link, leader), inspections)
+                .thenCompose(kept -> kept.isEmpty()
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : CompletableFuture.runAsync(
+                                () -> refills.replaced.putBack(link, leader, kept.get(), () -> !isOpen(link, leader)),
+                                saves))
+                .thenApplyAsync(ready -> findCut(link, leader), inspections)
                 .thenCompose(range -> range.suffixStart() < range.suffixEnd()
                         ? CompletableFuture.supplyAsync(
                                         () -> broker.service(Quarantine.class)
@@ -260,6 +266,13 @@ final class Cutter {
         List<Suffix> suffixes = new ArrayList<>();
         for (Leader leader : leaders) {
             Lineage lineage = Logs.lineage(leader.log());
+            Position replaced = refills.replaced.needed(link, leader).map(ReplacedCopies.Kept::end).orElse(null);
+            if (replaced != null) {
+                if (acceptsLoss(link, leader) || !leader.isBelowPoint(link, replaced)) {
+                    positions.put(leader.id(), replaced);
+                }
+                continue;
+            }
             if (!acceptsLoss(link, leader) && shortfall(link, leader, lineage).isPresent()) {
                 continue;
             }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.link.Position;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -87,11 +88,14 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
     /** Whether the log lacks records that the usable recovery point covers. */
     boolean endsBelowPoint(Link link) {
         Lineage lineage = Logs.lineage(log());
-        int lastEpoch = lineage.position(lineage.end()).leaderEpoch();
+        return isBelowPoint(link, lineage.position(lineage.end()));
+    }
+
+    boolean isBelowPoint(Link link, Position end) {
         Coverage coverage = broker.service(Coverage.class);
         // Where no point applies, every offset counts as covered.
-        return coverage.covers(link, id, lineage.end(), lastEpoch)
-                && !coverage.covers(link, id, Long.MAX_VALUE - 1, lastEpoch);
+        return coverage.covers(link, id, end.offset(), end.leaderEpoch())
+                && !coverage.covers(link, id, Long.MAX_VALUE - 1, end.leaderEpoch());
     }
 
     /** Runs work that appends, if this broker still leads and the condition holds, and returns whether it ran. */

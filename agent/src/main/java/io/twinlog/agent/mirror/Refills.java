@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -34,11 +35,20 @@ final class Refills {
     /** The absent followers that have been told of each log's last emptying. */
     private final Map<PartitionId, Told> told = new ConcurrentHashMap<>();
 
-    /** @param lastEpoch of the source's record before that offset */
-    record Refill(long wholeAt, int lastEpoch) {
-        static Refill from(SourceLogs.SourceLog source) {
+    final ReplacedCopies replaced;
+
+    /**
+     * @param lastEpoch of the source's record before that offset
+     * @param replaced the whole copy that one replica keeps meanwhile, if it is still a prefix of the source
+     */
+    record Refill(long wholeAt, int lastEpoch, ReplacedCopies.@Nullable Kept replaced) {
+        static Refill from(SourceLogs.SourceLog source, Optional<ReplacedCopies.Kept> replaced) {
+            Lineage lineage = source.log().lineage();
             long end = source.highWatermark();
-            return new Refill(end, source.log().lineage().position(end).leaderEpoch());
+            return new Refill(
+                    end,
+                    lineage.position(end).leaderEpoch(),
+                    replaced.filter(kept -> kept.isPrefixOf(lineage)).orElse(null));
         }
 
         /** Otherwise an unclean election has discarded records on which the copied gaps may rely. */
@@ -62,6 +72,7 @@ final class Refills {
         this.gaps = gaps;
         this.broker = broker;
         this.absences = absences;
+        replaced = new ReplacedCopies(broker, this);
     }
 
     private static String key(PartitionId id) {
@@ -98,11 +109,21 @@ final class Refills {
                 : broker.service(Coverage.class).keepBelow(link, leader.log());
     }
 
-    /** Blocks until it is stored how far each of these logs must get. */
-    synchronized void begin(Link link, Map<Leader, Refill> sourceEnds) {
+    /** Blocks until it is stored how far each of these logs must get. Those that are whole are kept meanwhile. */
+    synchronized void begin(Link link, Map<Leader, SourceLogs.SourceLog> sources, Set<Leader> whole) {
         Map<String, String> changes = new HashMap<>();
-        sourceEnds.forEach((leader, end) -> changes.put(key(leader.id()), Json.write(end)));
+        sources.forEach((leader, source) -> {
+            Optional<ReplacedCopies.Kept> kept = whole.contains(leader)
+                    ? replaced.keep(leader)
+                    : stored(link, leader).map(Refill::replaced);
+            changes.put(key(leader.id()), Json.write(Refill.from(source, kept)));
+        });
         Attachments.store(broker, link, changes);
+    }
+
+    /** Blocks. */
+    void end(Link link, Leader leader) {
+        Attachments.store(broker, link, Map.of(key(leader.id()), ""));
     }
 
     /** On every replica. A follower may have fetched all of a short log before it hears of the refill. */
@@ -137,10 +158,19 @@ final class Refills {
     }
 
     /** Blocks. For empty logs that are about to fetch from sources with these ends. */
-    Map<Leader, Step> prepare(Link link, Map<Leader, Refill> sourceEnds) {
+    Map<Leader, Step> prepare(Link link, Map<Leader, SourceLogs.SourceLog> sources) {
+        Map<Leader, Step> steps = tellFollowers(link, sources.keySet());
+        Map<Leader, SourceLogs.SourceLog> fetching = new HashMap<>(sources);
+        fetching.keySet().removeIf(leader -> steps.get(leader) != Step.FETCH);
+        begin(link, fetching, Set.of());
+        return steps;
+    }
+
+    /** Blocks. An emptied log may be filled only once each of its followers is empty too, or has a note. */
+    Map<Leader, Step> tellFollowers(Link link, Set<Leader> emptied) {
         Map<Leader, Step> steps = new HashMap<>();
         Map<Leader, List<Integer>> untold = new HashMap<>();
-        for (Leader leader : sourceEnds.keySet()) {
+        for (Leader leader : emptied) {
             // In this order, so that a follower that leaves the ISR in between is not missed by both.
             boolean noticed = leader.followersReach(0);
             List<Integer> absent = leader.absentFollowers();
@@ -159,9 +189,6 @@ final class Refills {
         }
         absences.noteEmptied(link, untold);
         untold.forEach((leader, absent) -> told.put(leader.id(), new Told(leader.localEpoch(), absent)));
-        Map<Leader, Refill> fetching = new HashMap<>(sourceEnds);
-        fetching.keySet().removeIf(leader -> steps.get(leader) != Step.FETCH);
-        begin(link, fetching);
         return steps;
     }
 
@@ -185,6 +212,7 @@ final class Refills {
             }
         }
         Attachments.store(broker, link, ended);
+        replaced.tidy();
     }
 
     /** A partition that waits for its cut still counts. */

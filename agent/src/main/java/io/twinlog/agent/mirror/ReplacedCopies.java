@@ -13,9 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * leader hard-links its segments into a folder beside them. A cut that finds the new copy partial puts the old one back.
  */
 final class ReplacedCopies {
-    static final Duration TIDY_EVERY = Duration.ofSeconds(20);
+    private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final String FOLDER = "twinlog-replaced";
     private static final long FOLLOWERS_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -50,13 +48,21 @@ final class ReplacedCopies {
     /** Folders that had no refill at the last look. One may have been just about to begin. */
     private final Set<Path> unneeded = ConcurrentHashMap.newKeySet();
 
+    private long tidiedNanos = System.nanoTime();
+
+    record Kept(long start, Position end) {
+        boolean isPrefixOf(Lineage source) {
+            return end.offset() <= source.end() && source.position(end.offset()).equals(end);
+        }
+    }
+
     ReplacedCopies(Broker broker, Refills refills) {
         this.broker = broker;
         this.refills = refills;
     }
 
-    /** Returns where the kept copy ends, or nothing if this file system cannot keep it. */
-    Optional<Position> keep(Leader leader) {
+    /** Returns nothing if this file system cannot keep it. */
+    Optional<Kept> keep(Leader leader) {
         UnifiedLog log = leader.log();
         Path all = folder(log);
         try {
@@ -73,7 +79,7 @@ final class ReplacedCopies {
                 }
                 Utils.flushDir(draft);
                 Utils.atomicMoveWithFallback(draft, folder(log, end));
-                return Optional.of(end);
+                return Optional.of(new Kept(lineage.start(), end));
             }
         } catch (IOException | UnsupportedOperationException e) {
             LOG.warn("Could not keep the old copy of {}: {}", leader.name(), e.toString());
@@ -81,11 +87,11 @@ final class ReplacedCopies {
         }
     }
 
-    /** The end of the copy that a cut would put back; empty if it needs none, or this replica has none. */
-    Optional<Position> needed(Link link, Leader leader) {
+    /** The copy that a cut would put back; empty if it needs none, or this replica has none. */
+    Optional<Kept> needed(Link link, Leader leader) {
         return refills.stored(link, leader)
                 .map(Refills.Refill::replaced)
-                .filter(end -> Files.isDirectory(folder(leader.log(), end)) && refills.isPartial(link, leader));
+                .filter(kept -> Files.isDirectory(folder(leader.log(), kept.end())) && refills.isPartial(link, leader));
     }
 
     /**
@@ -94,9 +100,9 @@ final class ReplacedCopies {
      *
      * @param mayChange read under the partition's lock
      */
-    void putBack(Link link, Leader leader, Position end, BooleanSupplier mayChange) {
+    void putBack(Link link, Leader leader, Kept kept, BooleanSupplier mayChange) {
         try {
-            List<Path> segments = segments(folder(leader.log(), end));
+            List<Path> segments = segments(folder(leader.log(), kept.end()));
             empty(link, leader, UnifiedLog.offsetFromFile(segments.get(0).toFile()), mayChange);
             for (Path segment : segments) {
                 append(segment, leader, mayChange);
@@ -105,9 +111,10 @@ final class ReplacedCopies {
                 check(leader.leads());
                 LockSupport.parkNanos(POLL_NANOS);
             }
+            leader.shared(mayChange, () -> leader.raiseStart(kept.start()));
             refills.end(link, leader);
             Utils.delete(folder(leader.log()).toFile());
-            LOG.info("{} has its earlier copy back, which ends at {}", leader.name(), end.offset());
+            LOG.info("{} has its earlier copy back, which ends at {}", leader.name(), kept.end().offset());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -161,6 +168,10 @@ final class ReplacedCopies {
 
     /** Deletes the copies whose refill has ended. */
     void tidy() {
+        if (System.nanoTime() - tidiedNanos < TIDY_NANOS) {
+            return;
+        }
+        tidiedNanos = System.nanoTime();
         LinkView view = broker.view();
         for (TopicImage topic : view.image().topics().topicsById().values()) {
             for (int index : topic.partitions().keySet()) {

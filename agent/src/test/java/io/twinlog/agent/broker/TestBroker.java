@@ -213,7 +213,7 @@ public final class TestBroker {
         metrics.close();
     }
 
-    private static <T> T blank(Class<T> type) {
+    public static <T> T blank(Class<T> type) {
         return type.cast(Private.run(() -> {
             Class<?> unsafe = Class.forName("sun.misc.Unsafe");
             return unsafe.getMethod("allocateInstance", Class.class)

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
@@ -114,6 +115,7 @@ final class SimBroker {
             case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
             default -> true;
         }));
+        broker.provide(ProducerNotes.class, TestBroker.blank(ProducerNotes.class));
         broker.provide(Effects.class, SimKafka.proxy(Effects.class, (method, all) -> Long.MAX_VALUE));
         broker.provide(
                 History.class,

@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror;
 
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Address;
@@ -66,6 +68,10 @@ public final class SimEdges {
 
     public static int protocolWith(Link link) {
         return ProtocolVersion.LATEST;
+    }
+
+    public static Map<Long, Integer> commitsToComplete(Link link, UnifiedLog log) {
+        return Map.of();
     }
 
     public static MetadataResponse metadata(Broker broker, LinkSpec link, Set<String> topics) {

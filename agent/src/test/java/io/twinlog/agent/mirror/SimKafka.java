@@ -180,8 +180,9 @@ final class SimKafka {
 
     void wipe() throws IOException {
         checkpointedWatermark = 0;
+        Utils.delete(folder.resolve(PARTITION.toString()).toFile());
         for (Path file : files()) {
-            Utils.delete(file.toFile());
+            Files.delete(file);
         }
         // Kafka made this one at its start, and only reads it.
         Files.createFile(folder.resolve("cleaner-offset-checkpoint"));
@@ -198,6 +199,7 @@ final class SimKafka {
     void restore(Map<Path, byte[]> image) throws IOException {
         wipe();
         for (Map.Entry<Path, byte[]> file : image.entrySet()) {
+            Files.createDirectories(file.getKey().getParent());
             Files.write(file.getKey(), file.getValue());
         }
     }

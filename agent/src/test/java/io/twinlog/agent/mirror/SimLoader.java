@@ -34,6 +34,7 @@ final class SimLoader extends ClassLoader {
             "Threads.workers",
             "Threads.repeat",
             "Mirror.pool",
+            "ProducerNotes.commitsToComplete",
             "Feed.isAnswering");
 
     private static final Set<String> EMPTIED = Set.of(

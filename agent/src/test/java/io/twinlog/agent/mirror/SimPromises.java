@@ -78,6 +78,16 @@ final class SimPromises {
         require("dropped-is-quarantined", torn || dropped.isEmpty(), () -> standby + " destroyed " + dropped);
     }
 
+    /** @param before the whole copy that the standby's leader has just emptied, to copy the log again */
+    void checkReplaced(SimBroker standby, List<Entry> before, boolean failoverWouldOpen) {
+        SimBroker writer = standby.cluster.peer.leader();
+        boolean wasPrefix = writer != null && ledger.history(writer.log()).containsAll(before);
+        require(
+                "last-copy-kept",
+                failoverWouldOpen || !wasPrefix || torn,
+                () -> standby + " has no copy for a failover");
+    }
+
     /** @param before what an old writer's replica held before it compacted or expired */
     void checkSuffixKept(SimBroker broker, List<Entry> before) {
         List<Entry> gone = new ArrayList<>(before);

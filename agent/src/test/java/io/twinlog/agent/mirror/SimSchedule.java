@@ -280,6 +280,12 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             settleAndCompact(random);
         }
         SimEdges.lineIsCut = false;
+        // The writer may be lost while the standby copies the log again.
+        if (random.nextBoolean()) {
+            world.answerBytes = 1;
+            rounds(random.nextInt(8));
+            world.beginFailover();
+        }
     }
 
     private static Optional<RandomGenerator> powerLoss(RandomGenerator random) {

@@ -149,9 +149,13 @@ final class SimWorld {
         boolean aligns = leader.copy().map(Copy::tap).filter(Tap::isLive).isEmpty();
         List<SimLedger.Entry> before = aligns ? promises.ledger.read(leader.log()) : List.of();
         long start = leader.log().logStartOffset();
+        boolean wasWhole = !standby.has("refill.");
         leader.tend();
         if (aligns && (leader.log().logStartOffset() == start || leader.log().isEmpty())) {
             promises.checkDropped(leader, before, writerWasRestored);
+            if (wasWhole && !before.isEmpty() && leader.log().isEmpty() && standby.has("refill.")) {
+                promises.checkReplaced(leader, before, cut(leader, true) != null);
+            }
         }
         leader.feed();
     }
@@ -255,7 +259,7 @@ final class SimWorld {
                 // A partial copy rightly stays closed.
                 return;
             }
-            require("converges", round < CALM_ROUNDS, () -> "the replicas do not become level");
+            require("converges", round < CALM_ROUNDS, () -> "the replicas do not become level: " + standby.leader().copy().map(Copy::trouble));
             round();
             if (round % 3 == 2) {
                 doAllChores();
