@@ -1,0 +1,53 @@
+# A restored or damaged writer
+
+## Problem
+
+Three runs on 0.2.1 lost or confused acknowledged records:
+
+- A writer restored from a cold backup issued the same epoch at the same offsets. 100 offsets differed, and `check` passed.
+- Restored from a snapshot of the running cluster, it looked like an unclean election. The standby moved 3,054 records of the only whole copy to quarantine.
+- One flipped bit in a batch's offset looked like compaction. The standby emptied its copy, with no quarantine.
+
+## Proving a prefix
+
+The writer's answer to an alignment now names the last batch that epochs say both have: offsets, producer, sequence and checksum. That costs
+no round trip. Only a mismatch starts a bisection, with one call a halving for all partitions of a broker. Compaction changes a
+checksum, so that is compared only for batches that neither side has rewritten.
+
+It replaces the rule that doubted the whole last epoch when a batch straddled the copy's end. That could have dropped terabytes for one flipped bit.
+
+## Telling a restore from a loss of power
+
+The logs look the same in both; only the metadata differs. These were reasoned through, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The standby remembers the writer's metadata offset | The controller writes two records a second, and thousands when it fences brokers, so a restored one overtakes it |
+| A broker's new registration must lie above the last offset seen | The same, and a second restart hides it |
+| The metadata log's epoch and offset | A cold backup issues that epoch again too, and snapshots erase the history |
+| A random ID for each controller's start, with its parent | Needs a hook in the controller and a chain that grows |
+| **A counter that only the standby raises, stored first on the writer** | Chosen. A restored writer never catches up by itself |
+
+It costs one small commit a second on each cluster, and cannot see a restore to within that second. The value is in the attachment's name,
+since attachments have no compare-and-set and a late commit must not lower it. A broker whose counter is low first waits for its controller,
+so a late image is not taken for a restore.
+
+The choice is made on the writer, by `link accept-restore`. On the standby it would leave the writer's partitions closed for good if the standby were lost.
+
+## Damaged headers
+
+No checksum covers a batch's offset, length or epoch. But in a log without gaps a wrong offset always contradicts the next batch or the log's end,
+and compaction never does. So the standby stops before any hole or disorder, and the writer reads three headers there. A wrong length gives
+no error at all, only empty answers, so a copy that is behind and has got nothing for 3 s asks too.
+
+Trusting `cleanup.policy` would have been simpler, but a topic that was once compacted keeps its holes.
+
+## The copy that was emptied to be copied again
+
+| Option | Why not |
+|---|---|
+| Quarantine it | It would be listed as lost and replayed, and stays three times on disk until someone purges it |
+| Go on across the holes if no tombstone has expired | Helps only for outages of one to two times `delete.retention.ms`, and a half-caught-up copy tears transactions |
+| **Hard links on the leader, put back by the cut** | Chosen. It costs nothing until it is needed, and then one pass over that partition |
+
+Followers keep none: they empty themselves on a diverging answer, which can come before the metadata says why.
