@@ -53,41 +53,6 @@ final class Aligner {
 
     private final Refills refills;
 
-    private record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage own, Alignment alignment) {
-        long sourceStart() {
-            return source.log().lineage().start();
-        }
-
-        boolean hasSuffix() {
-            return !own.isEmpty() && alignment.keepBelow() < own.end();
-        }
-
-        /** Whether it drops records that the source has too, because one side has compacted. */
-        boolean copiesAgain() {
-            return alignment.restart() == Restart.SOURCE_CLEANED || alignment.restart() == Restart.COPY_CLEANED;
-        }
-
-        /**
-         * Followers truncate only to where their leader now begins, and would keep the suffix below that, behind a log
-         * start that a crash can lose. So the log first starts again where the suffix did, and passes the gap later.
-         */
-        boolean dropsSuffixOnly() {
-            return alignment.restart() == Restart.GAP && hasSuffix();
-        }
-
-        Absences.Past sourcesPast() {
-            return new Absences.Past(copy.leader.id(), source.log().lineage(), route.sourceEpoch());
-        }
-
-        boolean passesGap() {
-            return alignment.restart() == Restart.GAP && !hasSuffix();
-        }
-
-        boolean changesLog() {
-            return alignment.keepBelow() < own.end() || alignment.restart() != Restart.NONE;
-        }
-    }
-
     Aligner(Broker broker, LinkMirror owner, Refills refills, Executor repairs) {
         this.refills = refills;
         this.broker = broker;

@@ -30,7 +30,7 @@ enum SimWeakening {
     EPOCHS_ALONE_PROVE_A_PREFIX("SharedPrefixes.contradiction"),
     RESTORED_WRITER_IS_FOLLOWED("!Restores.mayDrop"),
     DAMAGE_PASSES_FOR_COMPACTION("BatchHeaders.isDamaged"),
-    SUFFIX_STAYS_BEHIND_THE_LOG_START("Aligner$Plan.dropsSuffixOnly");
+    SUFFIX_STAYS_BEHIND_THE_LOG_START("Plan.dropsSuffixOnly");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */
     @SuppressWarnings("ImmutableEnumChecker")
