@@ -24,6 +24,7 @@ import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
 final class StandbyPoints {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyPoints.class);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
+    private static final SecureRandom NAMES = new SecureRandom();
     private static final long SLOW_MS = 500;
     private static final Duration STEP_LIMIT = Duration.ofSeconds(3);
 
@@ -121,6 +123,9 @@ final class StandbyPoints {
             following.put(link.spec().id(), now);
             now.points.start();
             now.beats.run();
+            if (now.speaksBeats()) {
+                effects.recall(link);
+            }
         }
         return now;
     }
@@ -325,7 +330,7 @@ final class StandbyPoints {
 
         @Override
         public String newName() {
-            return UUID.randomUUID().toString();
+            return Long.toUnsignedString(NAMES.nextLong(), Character.MAX_RADIX);
         }
     }
 }
