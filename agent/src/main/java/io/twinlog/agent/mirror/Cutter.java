@@ -266,7 +266,10 @@ final class Cutter {
         List<Suffix> suffixes = new ArrayList<>();
         for (Leader leader : leaders) {
             Lineage lineage = Logs.lineage(leader.log());
-            Position replaced = refills.replaced.needed(link, leader).map(ReplacedCopies.Kept::end).orElse(null);
+            Position replaced = refills.replaced
+                    .needed(link, leader)
+                    .map(ReplacedCopies.Kept::end)
+                    .orElse(null);
             if (replaced != null) {
                 if (acceptsLoss(link, leader) || !leader.isBelowPoint(link, replaced)) {
                     positions.put(leader.id(), replaced);

@@ -1,11 +1,11 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.link.Position;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -20,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -114,7 +114,10 @@ final class ReplacedCopies {
             leader.shared(mayChange, () -> leader.raiseStart(kept.start()));
             refills.end(link, leader);
             Utils.delete(folder(leader.log()).toFile());
-            LOG.info("{} has its earlier copy back, which ends at {}", leader.name(), kept.end().offset());
+            LOG.info(
+                    "{} has its earlier copy back, which ends at {}",
+                    leader.name(),
+                    kept.end().offset());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

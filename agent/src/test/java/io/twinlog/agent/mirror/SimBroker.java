@@ -3,7 +3,6 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
-import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
@@ -13,6 +12,7 @@ import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.call.Caller;
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;

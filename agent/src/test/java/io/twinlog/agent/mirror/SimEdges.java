@@ -1,7 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Address;
@@ -12,6 +10,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** The clock, threads and network of the broker that is running. {@link SimLoader} leads the agent's calls here. */
 @SuppressWarnings("UnusedVariable")

@@ -259,7 +259,11 @@ final class SimWorld {
                 // A partial copy rightly stays closed.
                 return;
             }
-            require("converges", round < CALM_ROUNDS, () -> "the replicas do not become level: " + standby.leader().copy().map(Copy::trouble));
+            require(
+                    "converges",
+                    round < CALM_ROUNDS,
+                    () -> "the replicas do not become level: "
+                            + standby.leader().copy().map(Copy::trouble));
             round();
             if (round % 3 == 2) {
                 doAllChores();
