@@ -5,6 +5,7 @@ import java.util.Set;
 /** A past fix, taken out to show that the simulation would have found its fault. */
 enum SimWeakening {
     NONE(),
+    PARTIAL_COPY_REPLACES_A_WHOLE_ONE("Aligner.replacesWholeCopy"),
     EPOCHS_STAY_CUT_OFF("EpochCheckpoints.recoverEarliest"),
     FOLLOWER_HIDES_ANOTHER_HISTORY("Truncations.dropBelowLeadersStart"),
     EXPIRED_PRODUCERS_ARE_NOT_REBUILT("Truncations.rebuildProducersAfter"),
@@ -29,7 +30,7 @@ enum SimWeakening {
     EPOCHS_ALONE_PROVE_A_PREFIX("SharedPrefixes.contradiction"),
     RESTORED_WRITER_IS_FOLLOWED("!Restores.mayDrop"),
     DAMAGE_PASSES_FOR_COMPACTION("BatchHeaders.isDamaged"),
-    SUFFIX_STAYS_BEHIND_THE_LOG_START("Aligner$Plan.dropsSuffixOnly");
+    SUFFIX_STAYS_BEHIND_THE_LOG_START("Plan.dropsSuffixOnly");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */
     @SuppressWarnings("ImmutableEnumChecker")
