@@ -212,7 +212,10 @@ class ConsumersIT {
         // Kafka stores a start offset with the next acknowledgement.
         soon().until(() -> {
             west.produce(JOBS, 1);
-            var stored = west.admin(admin -> admin.listShareGroupOffsets(Map.of("app-queue", new ListShareGroupOffsetsSpec())).partitionsToOffsetInfo("app-queue")).get(JOBS);
+            var stored = west.admin(
+                            admin -> admin.listShareGroupOffsets(Map.of("app-queue", new ListShareGroupOffsetsSpec()))
+                                    .partitionsToOffsetInfo("app-queue"))
+                    .get(JOBS);
             return stored != null && stored.startOffset() > first + 2000;
         });
 

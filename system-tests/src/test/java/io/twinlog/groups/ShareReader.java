@@ -47,7 +47,8 @@ final class ShareReader extends Application {
                 if (held) {
                     Thread.sleep(20);
                 } else {
-                    consumer.poll(Duration.ofMillis(50)).forEach(record -> (record.partition() == 0 ? read : readElsewhere).add(record.offset()));
+                    consumer.poll(Duration.ofMillis(50))
+                            .forEach(record -> (record.partition() == 0 ? read : readElsewhere).add(record.offset()));
                 }
             }
         }

@@ -86,7 +86,8 @@ final class ShareLeaders {
         Set<PartitionId> asked = Set.copyOf(call.partitions());
         for (TopicIdPartition cached : cache.topicIdPartitionsForGroup(call.group())) {
             PartitionId id = new PartitionId(LinkView.id(cached.topicId()), cached.partition());
-            SharePartition partition = asked.contains(id) ? cache.get(new SharePartitionKey(call.group(), cached)) : null;
+            SharePartition partition =
+                    asked.contains(id) ? cache.get(new SharePartitionKey(call.group(), cached)) : null;
             if (partition != null
                     && run(() -> STATE.invoke(partition)).toString().equals("ACTIVE")) {
                 starts.add(new Start(id, (Long) run(() -> START.invoke(partition))));

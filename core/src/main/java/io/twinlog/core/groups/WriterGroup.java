@@ -50,7 +50,8 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
             Commit commit = entry.getValue();
             PartitionId partition = partitions.find(entry.getKey(), commit.topicId());
             Position end = partition == null ? null : cuts.positions().get(partition);
-            boolean uncut = partition != null && (!cuts.lossy() || cuts.pending().contains(partition));
+            boolean uncut =
+                    partition != null && (!cuts.lossy() || cuts.pending().contains(partition));
             if (uncut || !own.test(entry.getKey())) {
                 kept.put(entry.getKey(), commit);
             } else if (end == null) {
