@@ -31,9 +31,14 @@ async function produce () {
   }
 }
 
-async function transact () {
+async function transactor () {
   const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, transactionalId: name })
   await producer.connect()
+  return producer
+}
+
+async function transact () {
+  let producer = await transactor()
   for (let number = 0; ; number++) {
     const transaction = await producer.transaction()
     try {
@@ -41,11 +46,19 @@ async function transact () {
         await transaction.send({ topic: `${name}-transfers`, messages: messages(number, half) })
         await sleep(PAUSE_MS)
       }
-      await transaction.commit()
-      say('committed', number)
     } catch (failure) {
       await transaction.abort()
       say('aborted', number, failure)
+      continue
+    }
+    try {
+      await transaction.commit()
+      say('committed', number)
+    } catch (failure) {
+      // The library cannot abort once it has tried to commit.
+      say('unknown', number, failure)
+      await producer.disconnect()
+      producer = await transactor()
     }
   }
 }

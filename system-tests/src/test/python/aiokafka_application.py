@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import count
+from typing import Any
 
 from aiokafka import AIOKafkaConsumer, AIOKafkaProducer  # type: ignore[import-not-found]
 from aiokafka.errors import KafkaError  # type: ignore[import-not-found]
@@ -18,20 +19,31 @@ async def produce(name: str, settings: Settings) -> None:
         await asyncio.sleep(PAUSE_S)
 
 
-async def transact(name: str, settings: Settings) -> None:
+async def transactor(name: str, settings: Settings) -> Any:
     producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), transactional_id=name)
     await producer.start()
+    return producer
+
+
+async def transact(name: str, settings: Settings) -> None:
+    producer = await transactor(name, settings)
     for number in count():
+        await asyncio.sleep(PAUSE_S)
         try:
             await producer.begin_transaction()
             for partition in range(PARTITIONS):
                 await producer.send_and_wait(f"{name}-transfers", b"%d" % number, partition=partition)
-            await producer.commit_transaction()
-            say("committed", number)
         except KafkaError as failure:
             await producer.abort_transaction()
             say("aborted", number, repr(failure))
-        await asyncio.sleep(PAUSE_S)
+            continue
+        try:
+            await producer.commit_transaction()
+            say("committed", number)
+        except KafkaError as failure:
+            # The library cannot abort once it has tried to commit.
+            say("unknown", number, repr(failure))
+            producer = await transactor(name, settings)
 
 
 async def consume(name: str, settings: Settings) -> None:

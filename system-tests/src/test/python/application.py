@@ -21,7 +21,7 @@ class MetadataRequests(logging.Handler):
 
 def watched(settings: Settings, role: str) -> Settings:
     def on_error(error: KafkaError) -> None:
-        if error.fatal():
+        if error.fatal() and error.code() != KafkaError._FENCED:
             say("failed", role, error)
 
     logger = logging.getLogger(role)
@@ -50,9 +50,14 @@ def produce(name: str, settings: Settings) -> None:
         producer.poll(0)
 
 
-def transact(name: str, settings: Settings) -> None:
+def transactor(name: str, settings: Settings) -> Producer:
     producer = Producer({**watched(settings, "transactor"), "transactional.id": name})
     producer.init_transactions()
+    return producer
+
+
+def transact(name: str, settings: Settings) -> None:
+    producer = transactor(name, settings)
     for number in count():
         try:
             producer.begin_transaction()
@@ -66,6 +71,10 @@ def transact(name: str, settings: Settings) -> None:
             say("committed", number)
         except KafkaException as failure:
             error: KafkaError = failure.args[0]
+            if error.code() == KafkaError._FENCED:
+                say("unknown", number, error)
+                producer = transactor(name, settings)
+                continue
             # A send says only "wrong state" once the transaction has failed.
             if not error.txn_requires_abort() and error.code() != KafkaError._STATE:
                 raise

@@ -5,7 +5,7 @@ from itertools import count
 from typing import Any
 
 from kafka import KafkaConsumer, KafkaProducer  # type: ignore[import-not-found]
-from kafka.errors import KafkaError  # type: ignore[import-not-found]
+from kafka.errors import KafkaError, ProducerFencedError  # type: ignore[import-not-found]
 from lines import PARTITIONS, PAUSE_S, Settings, run, say
 
 
@@ -21,9 +21,14 @@ def produce(name: str, settings: Settings) -> None:
         time.sleep(PAUSE_S)
 
 
-def transact(name: str, settings: Settings) -> None:
+def transactor(name: str, settings: Settings) -> Any:
     producer = KafkaProducer(bootstrap_servers=settings["bootstrap.servers"], transactional_id=name)
     producer.init_transactions()
+    return producer
+
+
+def transact(name: str, settings: Settings) -> None:
+    producer = transactor(name, settings)
     for number in count():
         try:
             producer.begin_transaction()
@@ -34,6 +39,10 @@ def transact(name: str, settings: Settings) -> None:
                     time.sleep(PAUSE_S)
             producer.commit_transaction()
             say("committed", number)
+        except ProducerFencedError as fenced:
+            say("unknown", number, repr(fenced))
+            producer.close(timeout=0)
+            producer = transactor(name, settings)
         except KafkaError as failure:
             producer.abort_transaction()
             say("aborted", number, repr(failure))

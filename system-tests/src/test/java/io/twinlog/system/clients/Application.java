@@ -71,7 +71,7 @@ final class Application implements AutoCloseable {
 
     private void note(Line line) {
         lines.add(line);
-        if (line.event().equals("failed") || line.event().equals("aborted")) {
+        if (List.of("failed", "aborted", "unknown").contains(line.event())) {
             System.out.println(client + " " + line);
         }
     }

@@ -43,6 +43,10 @@ enum Client {
         };
     }
 
+    boolean hasTransactionProtocol2() {
+        return this == JAVA || this == JAVA_CONSUMER_PROTOCOL;
+    }
+
     String application() {
         return name().toLowerCase(Locale.ROOT);
     }

@@ -26,7 +26,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  *
  * <p>Its arguments are its name, then client settings as {@code key=value}. It ends with its standard input. Each line
  * that it prints is a time in milliseconds, then one of: {@code sent} or {@code read} with topic, partition, offset and
- * value; {@code committed} or {@code aborted} with the value; {@code metadata} or {@code failed} with the role.
+ * value; {@code committed}, {@code aborted} or, if it needed a new producer, {@code unknown} with the value; {@code metadata} or {@code failed} with the role.
  */
 public final class JavaApplication {
     static final int PARTITIONS = 6;
@@ -74,8 +74,7 @@ public final class JavaApplication {
     }
 
     private void transact() throws InterruptedException {
-        KafkaProducer<String, String> producer = producer("transactor", with(Map.of("transactional.id", name)));
-        producer.initTransactions();
+        KafkaProducer<String, String> producer = transactor();
         for (long number = 0; ; number++) {
             try {
                 producer.beginTransaction();
@@ -89,7 +88,11 @@ public final class JavaApplication {
                 }
                 producer.commitTransaction();
                 say("committed", number);
-            } catch (ProducerFencedException | OutOfOrderSequenceException | AuthorizationException fatal) {
+            } catch (ProducerFencedException fenced) {
+                say("unknown", number, fenced);
+                producer.close(Duration.ZERO);
+                producer = transactor();
+            } catch (OutOfOrderSequenceException | AuthorizationException fatal) {
                 // As the loop in KafkaProducer's own documentation takes them.
                 throw fatal;
             } catch (KafkaException failure) {
@@ -98,6 +101,12 @@ public final class JavaApplication {
             }
             Thread.sleep(PAUSE_MS);
         }
+    }
+
+    private KafkaProducer<String, String> transactor() {
+        KafkaProducer<String, String> producer = producer("transactor", with(Map.of("transactional.id", name)));
+        producer.initTransactions();
+        return producer;
     }
 
     private void consume() {

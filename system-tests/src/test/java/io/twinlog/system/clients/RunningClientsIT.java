@@ -118,7 +118,7 @@ class RunningClientsIT {
     @ParameterizedTest
     @EnumSource
     void noSwitchoverAbortsATransaction(Client client) {
-        assertThat(application(client).lines("aborted"))
+        assertThat(application(client).lines("aborted", "unknown"))
                 .allMatch(line -> line.timeMs() > killedMs && line.timeMs() < failbackMs);
     }
 
@@ -173,7 +173,9 @@ class RunningClientsIT {
 
         assertThat(partitions).hasSize(JavaApplication.PARTITIONS).containsOnly(visible);
         assertThat(visible).isSorted().doesNotHaveDuplicates();
-        assertThat(application.lines("aborted")).isNotEmpty().noneMatch(line -> visible.contains(number(line)));
+        assertThat(application.lines("aborted", "unknown")).isNotEmpty();
+        assertThat(application.lines("unknown")).hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
+        assertThat(application.lines("aborted")).noneMatch(line -> visible.contains(number(line)));
         assertThat(application.lines("committed"))
                 .filteredOn(line -> number(line) <= last && !visible.contains(number(line)))
                 .allMatch(line -> line.timeMs() < killedMs);
