@@ -5,7 +5,6 @@ import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.apache.kafka.clients.admin.NewTopic;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -167,7 +167,8 @@ class AwkwardTopicsIT {
     @Order(6)
     void quietPartitionsGetAConnectionOfTheirOwnAndStillFollow() {
         long before = connections();
-        east.admin(admin -> admin.createTopics(List.of(new NewTopic("pay-quiet", 120, (short) 1))).all());
+        east.admin(admin -> admin.createTopics(List.of(new NewTopic("pay-quiet", 120, (short) 1)))
+                .all());
         TopicPartition quiet = new TopicPartition("pay-quiet", 77);
         eventually().until(() -> connections() > before);
 

@@ -222,11 +222,14 @@ class DeletedTopicsIT {
         sandbox.restore("east");
         sandbox.start("east");
 
-        eventually().untilAsserted(() -> assertThat(west.twinlog("status").findValuesAsText("code"))
-                .contains("writer-restored", "topic-deleted"));
+        eventually()
+                .untilAsserted(() -> assertThat(west.twinlog("status").findValuesAsText("code"))
+                        .contains("writer-restored", "topic-deleted"));
         assertThat(west.read(newer)).isEqualTo(OLD);
         east.twinlog("link", "accept-restore");
-        eventually().untilAsserted(() -> assertThat(west.reported("deletion", newer)).containsExactly("0-50"));
+        eventually()
+                .untilAsserted(
+                        () -> assertThat(west.reported("deletion", newer)).containsExactly("0-50"));
     }
 
     private static void delete(Site site, String topic) {

@@ -34,12 +34,20 @@ class LargeCutIT {
             TopicPartition lone = east.create("lone", Map.of("min.insync.replicas", "1"), 103);
             east.write(wide, List.of("kept=1"));
             east.write(lone, List.of("kept=1"));
-            eventually().until(() -> west.read(wide).size() == 1 && west.read(lone).size() == 1);
-            eventually().until(() -> west.twinlog("status").at("/figures/unprotected_topics").asInt(-1) == 0);
+            eventually()
+                    .until(() -> west.read(wide).size() == 1 && west.read(lone).size() == 1);
+            eventually()
+                    .until(() -> west.twinlog("status")
+                                    .at("/figures/unprotected_topics")
+                                    .asInt(-1)
+                            == 0);
             int absent = west.describe(lone).leader().id();
             sandbox.stop("west/" + absent);
             int leader = west.describe(wide).leader().id();
-            int follower = Stream.of(201, 202, 203).filter(id -> id != absent && id != leader).findFirst().orElseThrow();
+            int follower = Stream.of(201, 202, 203)
+                    .filter(id -> id != absent && id != leader)
+                    .findFirst()
+                    .orElseThrow();
             try (var producer = east.producer(Map.of("transactional.id", "held-back"))) {
                 producer.initTransactions();
                 producer.beginTransaction();
@@ -70,12 +78,22 @@ class LargeCutIT {
                     .isGreaterThan((long) written[0] * PADDING.length());
             sandbox.start("west/" + absent);
             eventually().untilAsserted(() -> assertThat(west.read(wide)).containsExactly("kept=1"));
-            eventually().untilAsserted(() -> assertThat(west.quarantined(wide)).containsExactly("2-" + (written[0] + 3)));
-            List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide").stdout().lines().toList();
+            eventually()
+                    .untilAsserted(() -> assertThat(west.quarantined(wide)).containsExactly("2-" + (written[0] + 3)));
+            List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide")
+                    .stdout()
+                    .lines()
+                    .toList();
             JsonNode records = Json.TEXT.readTree("[" + String.join(",", exported) + "]");
             assertThat(records.findValuesAsText("key").stream().map(LargeCutIT::decoded))
-                    .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1).limit(written[0]).map(String::valueOf).toList());
-            assertThat(records.findValuesAsText("value").stream().map(LargeCutIT::decoded).allMatch(PADDING::equals)).isTrue();
+                    .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1)
+                            .limit(written[0])
+                            .map(String::valueOf)
+                            .toList());
+            assertThat(records.findValuesAsText("value").stream()
+                            .map(LargeCutIT::decoded)
+                            .allMatch(PADDING::equals))
+                    .isTrue();
             eventually().until(() -> bytes(Path.of(west.broker(follower).logDir()), "twinlog-held") == 0);
         }
     }
@@ -93,6 +111,7 @@ class LargeCutIT {
     }
 
     private static Stream<File> files(Path folder, String named) {
-        return Stream.of(folder.toFile().listFiles()).filter(file -> file.getName().contains(named));
+        return Stream.of(folder.toFile().listFiles())
+                .filter(file -> file.getName().contains(named));
     }
 }

@@ -1,10 +1,10 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.mirror.Activity;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Activity;
 import io.twinlog.core.mirror.Detour;
 import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.SourceCompaction;

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -40,7 +39,8 @@ final class HeldFiles {
     /** Kafka deletes the segments after a cut, so a link keeps each. It truncates the one with the cut, whose tail is copied. */
     void keep(UUID key, UnifiedLog log, long start, long end) throws IOException {
         for (LogSegment segment : List.copyOf(log.logSegments(start, end))) {
-            Path to = Path.of(log.parentDir(), String.format(Locale.ROOT, "twinlog-held.%s.%020d", key, segment.baseOffset()));
+            Path to = Path.of(
+                    log.parentDir(), String.format(Locale.ROOT, "twinlog-held.%s.%020d", key, segment.baseOffset()));
             if (segment.baseOffset() <= start) {
                 var first = segment.translateOffset(start);
                 copy(segment.log(), first == null ? segment.size() : first.position, to);
@@ -104,7 +104,10 @@ final class HeldFiles {
     }
 
     private List<Path> files(UUID key) throws IOException {
-        return all().stream().filter(file -> keyOf(file).equals(Optional.of(key))).sorted().toList();
+        return all().stream()
+                .filter(file -> keyOf(file).equals(Optional.of(key)))
+                .sorted()
+                .toList();
     }
 
     private List<Path> all() throws IOException {

@@ -79,9 +79,17 @@ final class HeldRanges {
      * @param holders the brokers that may have them, in the order in which they are asked
      */
     record Held(
-            String id, UUID key, String link, int generation, UUID topicId, Suffix range, int lastEpoch, List<Integer> holders) {
+            String id,
+            UUID key,
+            String link,
+            int generation,
+            UUID topicId,
+            Suffix range,
+            int lastEpoch,
+            List<Integer> holders) {
         Held without(int holder) {
-            List<Integer> others = holders.stream().filter(each -> each != holder).toList();
+            List<Integer> others =
+                    holders.stream().filter(each -> each != holder).toList();
             return new Held(id, key, link, generation, topicId, range, lastEpoch, others);
         }
     }
@@ -99,7 +107,8 @@ final class HeldRanges {
         this.isStored = isStored;
         this.store = store;
         entries = index.section(PREFIX, Held.class);
-        files = new HeldFiles(broker.server().config().logDirs().stream().map(Path::of).toList());
+        files = new HeldFiles(
+                broker.server().config().logDirs().stream().map(Path::of).toList());
         storing = broker.threads().loop("held-ranges");
         broker.calls().serve(HoldRange.class, Access.NODE, (call, caller) -> keep(call.held()));
         broker.calls().serve(StoreHeld.class, Access.NODE, (call, caller) -> begin(call.held()));
@@ -118,12 +127,23 @@ final class HeldRanges {
         if (entries.get(id).isPresent()) {
             return true;
         }
-        List<Integer> followers = Arrays.stream(partition.isr).filter(each -> each != broker.brokerId()).boxed().toList();
+        List<Integer> followers = Arrays.stream(partition.isr)
+                .filter(each -> each != broker.brokerId())
+                .boxed()
+                .toList();
         List<Integer> holders = new ArrayList<>(followers);
         holders.add(0, broker.brokerId());
         Held held = new Held(
-                id, UUID.randomUUID(), link.name(), link.generation(), LinkView.id(topicId), range, epochBefore(log, range.suffixEnd()), holders);
-        CompletableFuture<Boolean> others = askFollowers(held, followers, Math.min(LEAST_HOLDERS, partition.replicas.length) - 1);
+                id,
+                UUID.randomUUID(),
+                link.name(),
+                link.generation(),
+                LinkView.id(topicId),
+                range,
+                epochBefore(log, range.suffixEnd()),
+                holders);
+        CompletableFuture<Boolean> others =
+                askFollowers(held, followers, Math.min(LEAST_HOLDERS, partition.replicas.length) - 1);
         try {
             keep(held);
         } catch (NoAnswer e) {
@@ -142,7 +162,8 @@ final class HeldRanges {
         Futures.all(followers.stream()
                         .map(id -> broker.network()
                                 .call(new Address.Broker(id), new HoldRange(held), LogCalls.TIMEOUT)
-                                .handle((done, failure) -> failure == null && missing.decrementAndGet() == 0 && enough.complete(true)))
+                                .handle((done, failure) ->
+                                        failure == null && missing.decrementAndGet() == 0 && enough.complete(true)))
                         .toList())
                 .thenRun(() -> enough.complete(missing.get() <= 0));
         return enough;
@@ -193,8 +214,10 @@ final class HeldRanges {
         long deadline = System.nanoTime() + LIST_WAIT.toNanos();
         for (List<Held> left; !(left = all()).isEmpty(); Thread.sleep(LIST_POLL_MS)) {
             if (System.nanoTime() - deadline > 0) {
-                throw new Refusal(left.size() + " ranges that a failover cut off are still on their way into the quarantine, such as "
-                        + left.get(0).id() + " from one of brokers " + left.get(0).holders() + "; try again shortly, or start those brokers.");
+                throw new Refusal(left.size()
+                        + " ranges that a failover cut off are still on their way into the quarantine, such as "
+                        + left.get(0).id() + " from one of brokers "
+                        + left.get(0).holders() + "; try again shortly, or start those brokers.");
             }
         }
     }
@@ -250,7 +273,9 @@ final class HeldRanges {
                         .call(new Address.Broker(holder), new StoreHeld(held), EVERY)
                         .exceptionally(silent -> new Lacking(Set.of())))
                 .keys();
-        held.stream().filter(each -> keys.contains(each.key())).forEach(each -> index.put(PREFIX + each.id(), each.without(holder)));
+        held.stream()
+                .filter(each -> keys.contains(each.key()))
+                .forEach(each -> index.put(PREFIX + each.id(), each.without(holder)));
     }
 
     private Lacking begin(List<Held> wanted) {
@@ -267,7 +292,8 @@ final class HeldRanges {
                 });
             }
         }
-        return new Lacking(wanted.stream().map(Held::key).filter(lacking::contains).collect(Collectors.toSet()));
+        return new Lacking(
+                wanted.stream().map(Held::key).filter(lacking::contains).collect(Collectors.toSet()));
     }
 
     private void store(Held held) throws IOException {
@@ -275,7 +301,8 @@ final class HeldRanges {
             return;
         }
         if (!isStored.test(held.id())) {
-            Optional<HeldFiles.Contents> contents = files.read(held.key(), held.range().suffixEnd(), held.lastEpoch());
+            Optional<HeldFiles.Contents> contents =
+                    files.read(held.key(), held.range().suffixEnd(), held.lastEpoch());
             if (contents.isEmpty()) {
                 lacking.add(held.key());
                 return;

@@ -1,6 +1,5 @@
 package io.twinlog.agent.records;
 
-import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -32,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
@@ -74,13 +74,10 @@ final class QuarantineStore implements Quarantine {
         ranges = index.section(INDEX, Saved.class);
         held = new HeldRanges(broker, index, id -> ranges.get(id).isPresent(), this::store);
         CallServer calls = broker.calls();
-        calls.serve(
-                Quarantined.ListQuarantine.class,
-                Access.READ,
-                (call, caller) -> {
-                    held.awaitStored();
-                    return new Listing(all(saved -> call.link() == null || saved.link().equals(call.link())));
-                });
+        calls.serve(Quarantined.ListQuarantine.class, Access.READ, (call, caller) -> {
+            held.awaitStored();
+            return new Listing(all(saved -> call.link() == null || saved.link().equals(call.link())));
+        });
         calls.serve(Quarantined.LocatePieces.class, Access.READ, (call, caller) -> locate(caller));
         calls.serve(Quarantined.ReadQuarantine.class, Access.READ, this::read);
         calls.serve(
@@ -153,7 +150,8 @@ final class QuarantineStore implements Quarantine {
         Suffix suffix = range.range();
         int storePartition = Math.floorMod(range.id().hashCode(), pieces.partitions());
         Attempt attempt = attempts.computeIfAbsent(
-                range.key().toString(), absent -> new Attempt(range.id(), pieces, memory, storePartition, suffix.suffixStart()));
+                range.key().toString(),
+                absent -> new Attempt(range.id(), pieces, memory, storePartition, suffix.suffixStart()));
         attempt.copy(suffix.topic(), contents);
         index.put(
                 INDEX + range.id(),
@@ -209,7 +207,8 @@ final class QuarantineStore implements Quarantine {
                 .map(HeldRanges.Held::range)
                 .toList();
         return Stream.concat(
-                        all(saved -> saved.link().equals(link) && saved.generation() == generation).stream().map(Saved::range),
+                        all(saved -> saved.link().equals(link) && saved.generation() == generation).stream()
+                                .map(Saved::range),
                         onTheirWay.stream())
                 .distinct()
                 .filter(range -> range.suffixStart() < range.suffixEnd())

@@ -28,7 +28,8 @@ public final class Pace {
     /** @param leftBehind whether the answer had no room for all that the source has */
     public void answered(int session, int partitions, int bytes, boolean leftBehind) {
         backlog = leftBehind;
-        load += SMOOTHING * (partitions + (double) bytes / BYTES_A_PARTITION + (double) session / WALKED_A_PARTITION - load);
+        load += SMOOTHING
+                * (partitions + (double) bytes / BYTES_A_PARTITION + (double) session / WALKED_A_PARTITION - load);
     }
 
     /** The requests in one interval, which share its bytes. */
