@@ -2,6 +2,9 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Ticket;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Change;
@@ -26,8 +29,11 @@ final class Pilot {
     private final UUID id;
     private final Driver.Archive archive;
     private @Nullable Job job;
+    private @Nullable FinalPoint finalPoint;
     private boolean reacting;
     private boolean flushing;
+
+    private record FinalPoint(Ticket fenced, Positions ends) {}
 
     Pilot(Site site, UUID id, Driver.Archive archive) {
         this.site = site;
@@ -59,6 +65,20 @@ final class Pilot {
         react(link);
     }
 
+    void adopted(Link standby, Positions point) {
+        finalPoint = new FinalPoint(standby.state().ticket(), point);
+    }
+
+    /** Where this switchover's logs end, if this driver was the one that was told. */
+    private Positions endsFor(Link promoting, Order order) {
+        FinalPoint last = finalPoint;
+        finalPoint = null;
+        return last != null && last.fenced().equals(new Ticket(promoting.generation(), order.fencedTerm()))
+                        && order.kind() == FlipReport.Kind.SWITCHOVER
+                ? last.ends()
+                : Positions.NONE;
+    }
+
     void stop() {
         if (job != null) {
             job.drop();
@@ -88,7 +108,7 @@ final class Pilot {
                     case WRITING -> new Upkeep(next, archive).run();
                     case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order)).run();
                     case REJOINING -> new Rejoin(next, archive).run(this);
-                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
+                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order), endsFor(next.link, order));
                     case FOLLOWING -> new AutoFailover(next, this, archive).run();
                     case DEPOSED -> completedFuture(Done.DONE);
                 };

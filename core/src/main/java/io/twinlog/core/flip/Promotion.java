@@ -2,6 +2,10 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Position;
+import java.util.HashMap;
+import java.util.Optional;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -48,8 +52,12 @@ final class Promotion {
         stragglers = new Stragglers(job.site);
     }
 
-    /** For a link in PROMOTING. */
-    CompletableFuture<Link> run(Order order) {
+    /**
+     * For a link in PROMOTING.
+     *
+     * @param ends a switchover's final point, as far as it is known
+     */
+    CompletableFuture<Link> run(Order order, Positions ends) {
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
@@ -61,18 +69,37 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
+        Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
                 .thenApply(cut -> found.toCuts(
                         generation,
                         failover && !order.resumes(),
                         order.keepsTransactions(),
                         Rounds.partitions(job.site, link)))
-                .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts, order)))
+                .thenCompose(cuts -> settling.isEmpty()
+                        ? settlePhase(cuts, order)
+                        : settling.get().thenCompose(foreseen -> foreseen.equals(cuts)
+                                ? completedFuture(cuts)
+                                : settleGroups(cuts).thenApply(clamped -> cuts)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
                     return commit(Transitions.open(link), cuts, report, fenced.thenApply(safe -> job.timeline.whole()));
                 });
+    }
+
+    /** A switchover that aborts nothing cuts each log at its end, so the coordinators need not wait for the leaders. */
+    private Optional<Cuts> foreseenCuts(Order order, Positions ends) {
+        Map<PartitionId, Position> linked = new HashMap<>(ends.byPartition());
+        Set<PartitionId> partitions = Rounds.partitions(job.site, link);
+        linked.keySet().retainAll(partitions);
+        return order.keepsTransactions() && !ends.equals(Positions.NONE) && linked.size() == partitions.size()
+                ? Optional.of(new Cuts(link.generation() + 1, false, new Positions(linked), Set.of(), Set.of(), true))
+                : Optional.empty();
+    }
+
+    private CompletableFuture<Cuts> settlePhase(Cuts cuts, Order order) {
+        return job.phase("settle", "settling groups and transactions", () -> settle(cuts, order));
     }
 
     /**

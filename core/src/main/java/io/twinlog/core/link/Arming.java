@@ -6,7 +6,7 @@ public enum Arming {
     ANNOUNCING,
     /** The standby cannot be promoted, so the writer's own controller grants the leases. */
     SOLO,
-    /** The writer's controller has stopped granting, and its last lease is being waited out. */
+    /** The writer's controller has stopped granting, but a failover might not yet outlast its last lease. */
     ARMING,
     /** Each lease comes from the standby or the witness, so the standby may be promoted. */
     ARMED,
