@@ -2,15 +2,15 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.report.FlipReport;
-import io.twinlog.core.link.Positions;
-import io.twinlog.core.link.Ticket;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Ticket;
+import io.twinlog.core.report.FlipReport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -73,7 +73,8 @@ final class Pilot {
     private Positions endsFor(Link promoting, Order order) {
         FinalPoint last = finalPoint;
         finalPoint = null;
-        return last != null && last.fenced().equals(new Ticket(promoting.generation(), order.fencedTerm()))
+        return last != null
+                        && last.fenced().equals(new Ticket(promoting.generation(), order.fencedTerm()))
                         && order.kind() == FlipReport.Kind.SWITCHOVER
                 ? last.ends()
                 : Positions.NONE;

@@ -2,10 +2,6 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.link.Positions;
-import io.twinlog.core.link.Position;
-import java.util.HashMap;
-import java.util.Optional;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -17,9 +13,13 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -78,9 +78,10 @@ final class Promotion {
                         Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> settling.isEmpty()
                         ? settlePhase(cuts, order)
-                        : settling.get().thenCompose(foreseen -> foreseen.equals(cuts)
-                                ? completedFuture(cuts)
-                                : settleGroups(cuts).thenApply(clamped -> cuts)))
+                        : settling.get()
+                                .thenCompose(foreseen -> foreseen.equals(cuts)
+                                        ? completedFuture(cuts)
+                                        : settleGroups(cuts).thenApply(clamped -> cuts)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
