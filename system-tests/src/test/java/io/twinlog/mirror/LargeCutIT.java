@@ -3,6 +3,8 @@ package io.twinlog.mirror;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -70,16 +72,20 @@ class LargeCutIT {
             eventually().until(() -> bytes(west.replica(wide, follower).folder(), ".log") == size);
             sandbox.kill("east");
 
-            JsonNode report = west.twinlog("failover");
+            CompletableFuture<?> failover = CompletableFuture.runAsync(() -> sandbox.run("west", "failover"));
+            eventually()
+                    .pollInterval(Duration.ofMillis(5))
+                    .until(() -> bytes(west.replica(wide, leader).folder(), ".log.deleted") > 0);
             sandbox.kill("west/" + leader);
 
-            assertThat(report.findValuesAsText("suffix_end")).contains(String.valueOf(written[0] + 3));
             assertThat(bytes(Path.of(west.broker(follower).logDir()), "twinlog-held"))
                     .isGreaterThan((long) written[0] * PADDING.length());
             sandbox.start("west/" + absent);
             eventually().untilAsserted(() -> assertThat(west.read(wide)).containsExactly("kept=1"));
             eventually()
                     .untilAsserted(() -> assertThat(west.quarantined(wide)).containsExactly("2-" + (written[0] + 3)));
+            failover.join();
+            assertThat(west.broker(follower).output()).content().contains("Stored the held range");
             List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide")
                     .stdout()
                     .lines()

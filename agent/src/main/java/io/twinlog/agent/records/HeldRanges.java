@@ -308,6 +308,7 @@ final class HeldRanges {
                 return;
             }
             store.accept(held, contents.get());
+            LOG.info("Stored the held range {} in the quarantine", held.id());
         }
         index.remove(PREFIX + held.id());
         forget(held.key());
