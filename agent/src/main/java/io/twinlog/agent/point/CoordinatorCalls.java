@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.producers.Handover;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -91,6 +92,7 @@ final class CoordinatorCalls {
     }
 
     private void finishDecided(Link link) throws InterruptedException {
+        broker.service(Handover.class).requireTakenOver(link);
         markers.reopen(link.at());
         markers.sendWaiting();
         if (!Poll.until(FINAL_LANDING_LIMIT, () -> !anyIn(link, TransactionState.PREPARE_COMMIT))) {

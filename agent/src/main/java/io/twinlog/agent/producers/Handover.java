@@ -85,6 +85,16 @@ public final class Handover implements Component {
                         .isPresent();
     }
 
+    /** A transaction that the last switchover has left only in the shadow would not cross again, and never end. */
+    public void requireTakenOver(Link link) {
+        for (int partition : mayHoldOpenTransactions(link) ? Shard.led(broker).keySet() : Set.<Integer>of()) {
+            if (!isSettled(link, partition)) {
+                throw new NoAnswer("transaction coordinator " + partition
+                        + " has yet to read the last switchover's shadow; start the brokers that hold it");
+            }
+        }
+    }
+
     /** Makes up, in the background, for a coordinator that may have been offline at the promotion. */
     boolean isSettled(Link link, int partition) {
         Terms terms = broker.view()

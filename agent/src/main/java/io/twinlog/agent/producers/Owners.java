@@ -71,7 +71,7 @@ public final class Owners {
             return next;
         }
         Link owner = broker.service(Owners.class).find(transactionalId, next);
-        return owner == null || broker.protocolWithPeer(owner) < ProtocolVersion.THIRD
+        return owner == null || hasEarlierRelease(broker, owner)
                 ? next
                 : new TxnTransitMetadata(
                         next.producerId(),
@@ -85,6 +85,12 @@ public final class Owners {
                         next.txnStartTimestamp(),
                         mark(owner),
                         next.clientTransactionVersion());
+    }
+
+    /** A standby that has not been heard may return in time for the transaction, so it gets the mark. */
+    private static boolean hasEarlierRelease(Broker broker, Link link) {
+        int spoken = broker.protocolWithPeer(link);
+        return (spoken == 0 ? broker.view().protocol() : spoken) < ProtocolVersion.THIRD;
     }
 
     private @Nullable Link find(String transactionalId, TxnTransitMetadata next) {

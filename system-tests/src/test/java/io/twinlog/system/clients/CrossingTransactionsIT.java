@@ -253,6 +253,7 @@ class CrossingTransactionsIT {
         sandbox.start(next + "/" + last.id());
 
         Await.until(LIMIT, () -> isOpen("late"), () -> "its coordinator waits for the producer to return");
+        switchOver();
         finish("late");
         assertThat(awaitValue(writer, CREDITS, "late")).containsOnlyOnce("late");
         assertThat(offset("late")).isEqualTo(1);

@@ -193,7 +193,8 @@ class FailoverAbortsIT {
         Map<String, Object> settings =
                 sandbox.clientSettings(sandbox.cluster(writer).direct());
         settings.putAll(Map.of("transactional.id", "left", "transaction.timeout.ms", 600_000));
-        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+        var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+        try {
             producer.initTransactions();
             begin(producer, 7);
             sandbox.twinlog(standby(), "failover", "--depose-live-writer");
@@ -205,9 +206,12 @@ class FailoverAbortsIT {
                             .equalsIgnoreCase("deposed"),
                     () -> "the old writer has not heard of the failover");
 
+            sandbox.twinlog(standby(), "link", "delete");
             sandbox.twinlog(writer, "link", "delete");
 
             producer.commitTransaction();
+        } finally {
+            producer.close(Duration.ZERO);
         }
         assertThat(stableOffset()).isEqualTo(7);
         assertThat(awaitValue(writer, TRANSFERS, "7")).containsOnlyOnce("7");
