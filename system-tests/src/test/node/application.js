@@ -31,34 +31,50 @@ async function produce () {
   }
 }
 
-async function transactor () {
-  const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, transactionalId: name })
-  await producer.connect()
-  return producer
+/** @returns {Promise<[import('kafkajs').Producer, import('kafkajs').Transaction]>} */
+async function beginOnNewProducer () {
+  for (;;) {
+    const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, transactionalId: name })
+    try {
+      await producer.connect()
+      return [producer, await producer.transaction()]
+    } catch (failure) {
+      say('retrying', failure)
+      await producer.disconnect()
+      await sleep(PAUSE_MS)
+    }
+  }
+}
+
+/**
+ * @param {import('kafkajs').Transaction} transaction
+ * @param {number} number
+ */
+async function fill (transaction, number) {
+  try {
+    for (const half of [PARTITIONS.slice(0, 3), PARTITIONS.slice(3)]) {
+      await transaction.send({ topic: `${name}-transfers`, messages: messages(number, half) })
+      await sleep(PAUSE_MS)
+    }
+  } catch (failure) {
+    await transaction.abort()
+    return say('aborted', number, failure)
+  }
+  await transaction.commit()
+  say('committed', number)
 }
 
 async function transact () {
-  let producer = await transactor()
+  let [producer, transaction] = await beginOnNewProducer()
   for (let number = 0; ; number++) {
-    const transaction = await producer.transaction()
     try {
-      for (const half of [PARTITIONS.slice(0, 3), PARTITIONS.slice(3)]) {
-        await transaction.send({ topic: `${name}-transfers`, messages: messages(number, half) })
-        await sleep(PAUSE_MS)
-      }
+      await fill(transaction, number)
+      transaction = await producer.transaction()
     } catch (failure) {
-      await transaction.abort()
-      say('aborted', number, failure)
-      continue
-    }
-    try {
-      await transaction.commit()
-      say('committed', number)
-    } catch (failure) {
-      // The library cannot abort once it has tried to commit.
+      // The library tries a commit or an abort only once, and can do neither afterwards.
       say('unknown', number, failure)
-      await producer.disconnect()
-      producer = await transactor()
+      await producer.disconnect();
+      [producer, transaction] = await beginOnNewProducer()
     }
   }
 }

@@ -6,7 +6,7 @@ from typing import Any
 
 from aiokafka import AIOKafkaConsumer, AIOKafkaProducer  # type: ignore[import-not-found]
 from aiokafka.errors import KafkaError  # type: ignore[import-not-found]
-from lines import PARTITIONS, PAUSE_S, Settings, run, say
+from lines import DEADLINE_S, PARTITIONS, PAUSE_S, Settings, run, say
 
 
 async def produce(name: str, settings: Settings) -> None:
@@ -20,9 +20,26 @@ async def produce(name: str, settings: Settings) -> None:
 
 
 async def transactor(name: str, settings: Settings) -> Any:
-    producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), transactional_id=name)
-    await producer.start()
-    return producer
+    while True:
+        producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), transactional_id=name)
+        try:
+            await asyncio.wait_for(producer.start(), DEADLINE_S)
+            return producer
+        except (KafkaError, asyncio.TimeoutError) as failure:
+            say("retrying", repr(failure))
+            await asyncio.sleep(1)
+
+
+async def transfer(producer: Any, name: str, number: int) -> tuple[object, ...]:
+    try:
+        await producer.begin_transaction()
+        for partition in range(PARTITIONS):
+            await producer.send_and_wait(f"{name}-transfers", b"%d" % number, partition=partition)
+    except KafkaError as failure:
+        await producer.abort_transaction()
+        return "aborted", number, repr(failure)
+    await producer.commit_transaction()
+    return "committed", number
 
 
 async def transact(name: str, settings: Settings) -> None:
@@ -30,18 +47,9 @@ async def transact(name: str, settings: Settings) -> None:
     for number in count():
         await asyncio.sleep(PAUSE_S)
         try:
-            await producer.begin_transaction()
-            for partition in range(PARTITIONS):
-                await producer.send_and_wait(f"{name}-transfers", b"%d" % number, partition=partition)
-        except KafkaError as failure:
-            await producer.abort_transaction()
-            say("aborted", number, repr(failure))
-            continue
-        try:
-            await producer.commit_transaction()
-            say("committed", number)
-        except KafkaError as failure:
-            # The library cannot abort once it has tried to commit.
+            say(*await asyncio.wait_for(transfer(producer, name, number), DEADLINE_S))
+        except (KafkaError, asyncio.TimeoutError) as failure:
+            # The library cannot abort once it has tried to commit, and never gives up on a coordinator that is dead.
             say("unknown", number, repr(failure))
             producer = await transactor(name, settings)
 

@@ -1,12 +1,18 @@
 """The twin of JavaApplication.java on kafka-python."""
 
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import TimeoutError as FutureTimeoutError
+from functools import partial
 from itertools import count
-from typing import Any
+from typing import Any, TypeVar
 
 from kafka import KafkaConsumer, KafkaProducer  # type: ignore[import-not-found]
-from kafka.errors import KafkaError, ProducerFencedError  # type: ignore[import-not-found]
-from lines import PARTITIONS, PAUSE_S, Settings, run, say
+from kafka.errors import KafkaError  # type: ignore[import-not-found]
+from lines import DEADLINE_S, PARTITIONS, PAUSE_S, Settings, run, say
+
+T = TypeVar("T")
 
 
 def produce(name: str, settings: Settings) -> None:
@@ -21,31 +27,45 @@ def produce(name: str, settings: Settings) -> None:
         time.sleep(PAUSE_S)
 
 
+def in_time(work: Callable[[], T]) -> T:
+    """The library can drop a request when its coordinator's connection fails, and its calls take no timeout."""
+    return ThreadPoolExecutor(1).submit(work).result(DEADLINE_S)
+
+
 def transactor(name: str, settings: Settings) -> Any:
-    producer = KafkaProducer(bootstrap_servers=settings["bootstrap.servers"], transactional_id=name)
-    producer.init_transactions()
-    return producer
+    while True:
+        try:
+            producer = KafkaProducer(bootstrap_servers=settings["bootstrap.servers"], transactional_id=name)
+            in_time(producer.init_transactions)
+            return producer
+        except (KafkaError, FutureTimeoutError) as failure:
+            say("retrying", repr(failure))
+            time.sleep(1)
+
+
+def transfer(producer: Any, name: str, number: int) -> tuple[object, ...]:
+    try:
+        producer.begin_transaction()
+        for partition in range(PARTITIONS):
+            producer.send(f"{name}-transfers", b"%d" % number, partition=partition)
+            if partition == PARTITIONS // 2:
+                producer.flush()
+                time.sleep(PAUSE_S)
+        producer.commit_transaction()
+        return "committed", number
+    except KafkaError as failure:
+        producer.abort_transaction()
+        return "aborted", number, repr(failure)
 
 
 def transact(name: str, settings: Settings) -> None:
     producer = transactor(name, settings)
     for number in count():
         try:
-            producer.begin_transaction()
-            for partition in range(PARTITIONS):
-                producer.send(f"{name}-transfers", b"%d" % number, partition=partition)
-                if partition == PARTITIONS // 2:
-                    producer.flush()
-                    time.sleep(PAUSE_S)
-            producer.commit_transaction()
-            say("committed", number)
-        except ProducerFencedError as fenced:
-            say("unknown", number, repr(fenced))
-            producer.close(timeout=0)
+            say(*in_time(partial(transfer, producer, name, number)))
+        except (KafkaError, FutureTimeoutError) as failure:
+            say("unknown", number, repr(failure))
             producer = transactor(name, settings)
-        except KafkaError as failure:
-            producer.abort_transaction()
-            say("aborted", number, repr(failure))
         time.sleep(PAUSE_S)
 
 

@@ -9,6 +9,8 @@ from typing import Any
 
 PARTITIONS = 6
 PAUSE_S = 0.02
+# For the libraries that can wait for ever once they have lost their transaction coordinator.
+DEADLINE_S = 20
 Settings = dict[str, Any]
 output = threading.Lock()
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
@@ -37,7 +38,8 @@ final class StaleCoordinators {
             Request request, FindCoordinatorResponse answer, Link link, Route route, PeerLayout peer) {
         boolean mayBeStale = route == Route.PEER
                 || (route == Route.HERE && broker.view().cuts(link).isPresent());
-        if (!mayBeStale || !isLibrdkafka(request) || !mayShareIds(peer.brokers(Directions.listener(request)))) {
+        // Another library may dial anew for each look-up, and would then never get past the first.
+        if (!mayBeStale || !SequenceGaps.isLibrdkafka(request.context()) || !mayShareIds(peer.brokers(Directions.listener(request)))) {
             return answer;
         }
         FindCoordinatorRequestData asked =
@@ -58,12 +60,6 @@ final class StaleCoordinators {
         }
         answer.data().coordinators().forEach(each -> each.setNodeId(BrokerLists.UNLISTED));
         return answer;
-    }
-
-    /** Another library may dial anew for each look-up, and would then never get past the first. */
-    private static boolean isLibrdkafka(Request request) {
-        String software = request.context().clientInformation.softwareName();
-        return software.contains("rdkafka") || software.startsWith("confluent-kafka");
     }
 
     private static boolean isPowerOfFour(int count) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import org.apache.kafka.common.requests.RequestContext;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -36,7 +37,6 @@ public final class AbortableErrors {
     /** Java producers send no later version of Produce under transaction version 1. */
     private static final short LAST_OLD_PRODUCE = 11;
 
-    private static final short PRODUCE_KNOWS_ABORTABLE = 11;
     private static final short OFFSETS_KNOW_ABORTABLE = 4;
     private static final short INIT_KNOWS_FENCED = 4;
     private static final short END_KNOWS_FENCED = 2;
@@ -119,14 +119,16 @@ public final class AbortableErrors {
         return response;
     }
 
-    /** "Out of order" ends librdkafka, which after "unknown producer" aborts and numbers its batches anew. */
+    /**
+     * "Out of order" ends librdkafka, which after "unknown producer" aborts and takes a new ID. kafka-python would go on
+     * without the batch. Like the rest, it aborts after an error that it does not know.
+     */
     private static @Nullable Errors softer(Request request, short error) {
-        boolean outdated = isFatal(error) && request.header().apiVersion() < PRODUCE_KNOWS_ABORTABLE;
-        if ((outdated || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code())
-                && !SequenceGaps.isJava(request.context())) {
-            return Errors.UNKNOWN_PRODUCER_ID;
+        RequestContext client = request.context();
+        if (!isFatal(error) && (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code() || SequenceGaps.isJava(client))) {
+            return null;
         }
-        return isFatal(error) ? Errors.TRANSACTION_ABORTABLE : null;
+        return SequenceGaps.isLibrdkafka(client) ? Errors.UNKNOWN_PRODUCER_ID : Errors.TRANSACTION_ABORTABLE;
     }
 
     private AbstractResponse committed(Request request, AbstractResponse response) {

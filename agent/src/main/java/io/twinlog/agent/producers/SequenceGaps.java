@@ -192,6 +192,11 @@ public final class SequenceGaps implements Component {
         return JAVA_CLIENT.equals(client.clientInformation.softwareName());
     }
 
+    public static boolean isLibrdkafka(RequestContext client) {
+        String software = client.clientInformation.softwareName();
+        return software.contains("rdkafka") || software.startsWith("confluent-kafka");
+    }
+
     private boolean taken(Request request) {
         RequestContext client = request.context();
         sender.set(client);

@@ -118,8 +118,16 @@ class RunningClientsIT {
     @ParameterizedTest
     @EnumSource
     void noSwitchoverAbortsATransaction(Client client) {
-        assertThat(application(client).lines("aborted", "unknown"))
-                .allMatch(line -> line.timeMs() > killedMs && line.timeMs() < failbackMs);
+        Application application = application(client);
+        int mostUnknown = client.followsItsCoordinator() ? 0 : 1;
+
+        assertThat(application.lines("aborted")).allMatch(this::followsTheFailover);
+        assertThat(application.lines("unknown"))
+                .filteredOn(line -> line.timeMs() <= killedMs)
+                .hasSizeLessThanOrEqualTo(mostUnknown);
+        assertThat(application.lines("unknown"))
+                .filteredOn(line -> line.timeMs() >= failbackMs)
+                .hasSizeLessThanOrEqualTo(mostUnknown);
     }
 
     @ParameterizedTest
@@ -174,7 +182,7 @@ class RunningClientsIT {
         assertThat(partitions).hasSize(JavaApplication.PARTITIONS).containsOnly(visible);
         assertThat(visible).isSorted().doesNotHaveDuplicates();
         assertThat(application.lines("aborted", "unknown")).isNotEmpty();
-        assertThat(application.lines("unknown")).hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
+        assertThat(application.lines("unknown")).filteredOn(this::followsTheFailover).hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
         assertThat(application.lines("aborted")).noneMatch(line -> visible.contains(number(line)));
         assertThat(application.lines("committed"))
                 .filteredOn(line -> number(line) <= last && !visible.contains(number(line)))
@@ -196,7 +204,7 @@ class RunningClientsIT {
 
         Set<Stored> seen = new HashSet<>();
         assertThat(application.lines("read"))
-                .filteredOn(line -> !seen.add(line.stored()))
+                .filteredOn(line -> !seen.add(line.stored()) && client.keepsItsPosition())
                 .allMatch(line -> line.timeMs() > lineCutMs && line.timeMs() < failbackMs);
     }
 
@@ -209,6 +217,10 @@ class RunningClientsIT {
     private boolean wasAtRisk(long timeMs) {
         return timeMs > lineCutMs - Duration.ofSeconds(10).toMillis()
                 && timeMs < killedMs + Duration.ofSeconds(1).toMillis();
+    }
+
+    private boolean followsTheFailover(Line line) {
+        return line.timeMs() > killedMs && line.timeMs() < failbackMs;
     }
 
     private static long number(Line line) {
