@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.CommandRun;
@@ -44,11 +46,11 @@ class ReconciliationIT {
     private static long cutAtMs;
 
     @BeforeAll
-    static void loseRecords(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    static void loseRecords(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         sandbox = Sandbox.up(dir, new SandboxOptions().heap("1g"));
         east = new Applications(sandbox, sandbox.east().direct());
         west = new Applications(sandbox, sandbox.west().direct());
-        Stream.of("debits", "credits", "bulk").forEach(topic -> east.create(topic, Map.of(), 101, 102));
+        Stream.of("debits", "credits", "bulk", "saved", "unsynced", "results").forEach(topic -> east.create(topic, Map.of(), 101, 102));
         east.create("fees", Map.of("min.insync.replicas", "1"), 103);
         east.create("balances", Map.of("cleanup.policy", "compact"), 101, 102);
         east.create("large", Map.of("max.message.bytes", "50000000"), 101, 102);
@@ -59,9 +61,10 @@ class ReconciliationIT {
         Applications.send(crossed, "credits", "k", "crossed");
         var unmarked = east.begin("unmarked", "fees", "unmarked");
         var open = east.begin("open", "debits", "open");
+        Applications.send(open, "results", "k", "open");
         await().atMost(LIMIT)
                 .ignoreExceptions()
-                .until(() -> west.logEnd("debits") == 3 && west.logEnd("credits") == 1 && west.logEnd("fees") == 1);
+                .until(() -> west.logEnd("debits") == 3 && west.logEnd("credits") == 1 && west.logEnd("fees") == 1 && west.logEnd("results") == 1);
         sandbox.awaitPromotable(WEST);
         sandbox.cut(EAST, WEST);
         sandbox.cut(WEST, EAST);
@@ -73,6 +76,9 @@ class ReconciliationIT {
         var stale = east.begin("stale", "credits", "stale");
         Applications.send(stale, "balances", "carol", "70");
         stale.commitTransaction();
+        var halved = east.begin("halved", "saved", "halved");
+        Applications.send(halved, "unsynced", "k", "halved");
+        halved.commitTransaction();
         writePlainRecords();
         east.commit("auditor", "credits", 2);
         // The commit is acknowledged, but its marker cannot reach the one partition that crossed.
@@ -80,12 +86,23 @@ class ReconciliationIT {
         sandbox.stop("east/103");
         unmarked.commitTransaction();
         sandbox.kill(EAST);
-        Stream.of(torn, crossed, unmarked, open, stale).forEach(producer -> producer.close(Duration.ZERO));
+        Stream.of(torn, crossed, unmarked, open, stale, halved).forEach(producer -> producer.close(Duration.ZERO));
+        loseUnsyncedLog();
         sandbox.twinlog(WEST, "failover");
         sandbox.heal(EAST);
         try (var producer = west.producer(Map.of())) {
             Applications.send(producer, "balances", "alice", "5");
             Applications.send(producer, "balances", "carol", "7");
+        }
+    }
+
+    /** What a power failure does to a log that was not yet on disk. */
+    private static void loseUnsyncedLog() throws IOException {
+        for (JsonNode broker : sandbox.json().at("/clusters/east/brokers")) {
+            Path segment = Path.of(broker.path("log_dir").asText(), "unsynced-0", "0".repeat(20) + ".log");
+            if (Files.exists(segment)) {
+                Files.write(segment, new byte[0]);
+            }
         }
     }
 
@@ -145,6 +162,7 @@ class ReconciliationIT {
                         "credits unmarked unmarked committed false",
                         "debits torn torn committed true",
                         "debits crossed crossed committed true",
+"debits open open open true",
                         "fees unmarked unmarked committed true");
         assertThat(records).allMatch(one -> one.path("producer_id").isTextual());
     }
@@ -156,11 +174,11 @@ class ReconciliationIT {
         assertThat(sandbox.twinlog(EAST, "lost")).isEqualTo(lost);
         assertThat(lost.path("topics"))
                 .hasToString(
-                        "{\"balances\":4,\"bulk\":300000,\"credits\":4,\"debits\":2,\"fees\":1,\"large\":1,\"tight\":1}");
+                        "{\"balances\":4,\"bulk\":300000,\"credits\":4,\"debits\":2,\"fees\":1,\"large\":1,\"saved\":1,\"tight\":1}");
         assertThat(lost.path("transactions"))
                 .map(one -> one.path("transactional_id").asText() + " " + one.path("transactions") + " "
                         + one.path("records"))
-                .containsExactly("crossed 1 2", "stale 1 2", "torn 1 2", "unmarked 1 2");
+                .containsExactly("crossed 1 2", "halved 1 1", "stale 1 2", "torn 1 2", "unmarked 1 2");
         assertThat(lost.path("groups")).hasToString("{\"auditor\":2}");
         JsonNode window = lost.path("window");
         assertThat(window.path("kept_until_ms").asLong()).isBetween(cutAtMs - LIMIT.toMillis(), cutAtMs);
@@ -185,6 +203,27 @@ class ReconciliationIT {
             assertThat(west.read("credits")).containsExactlyInAnyOrder("k=torn", "k=crossed", "k=unmarked");
             assertThat(west.read("fees")).containsExactly("k=unmarked");
         }
+    }
+
+    @Test
+    @Order(5)
+    void aTransactionOfWhichThePowerFailureTookAPartIsNotReplayed() {
+        CommandRun half = replay("--transactional-id", "halved");
+        assertThat(half.exitCode()).isOne();
+        assertThat(half.json().path("left_out").toString()).contains("lost the end of unsynced-0");
+        assertThat(west.read("saved")).isEmpty();
+    }
+
+    @Test
+    @Order(5)
+    void anOpenTransactionIsReplayedOnlyByName() {
+        assertRefused(replay("--all", "--transactions", "open"), "--transactional-id");
+        replay("--transactional-id", "open").orThrow();
+        assertThat(west.read("results")).isEmpty();
+
+        replay("--transactional-id", "open", "--transactions", "open").orThrow();
+        assertThat(west.read("results")).containsExactly("k=open");
+        assertThat(west.read("debits")).endsWith("k=open");
     }
 
     @Test
@@ -227,7 +266,7 @@ class ReconciliationIT {
     void whatIsStillGoneIsListedAndAPurgeLeavesNoHalfToReplay() {
         assertThat(lines(sandbox.run(WEST, "lost", "--records")))
                 .map(ReconciliationIT::value)
-                .containsExactly("70", "stale");
+                .containsExactly("70", "stale", "halved");
 
         sandbox.twinlog(EAST, "quarantine", "purge", "--topic", "balances");
         CommandRun half = replay("--transactional-id", "stale");

@@ -1,5 +1,8 @@
 package io.twinlog.agent.records;
 
+import java.util.function.Consumer;
+import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -12,6 +15,8 @@ import org.apache.kafka.common.record.internal.Records;
 
 /** Helps with what a log read returns. */
 public final class Batches {
+    private static final int SCAN_BYTES = 1 << 20;
+
     private Batches() {}
 
     /** The whole batches: a read may end in the middle of one. */
@@ -28,6 +33,25 @@ public final class Batches {
         }
         int valid = MemoryRecords.readableRecords(buffer).validBytes();
         return valid == buffer.capacity() ? buffer.array() : Arrays.copyOf(buffer.array(), valid);
+    }
+
+    static void scan(UnifiedLog log, long from, long to, Consumer<RecordBatch> visitor) {
+        long next = Math.max(from, log.logStartOffset());
+        try {
+            for (long before = -1; before < next && next < to; ) {
+                before = next;
+                for (RecordBatch batch : log.read(next, SCAN_BYTES, FetchIsolation.LOG_END, true)
+                        .records
+                        .batches()) {
+                    if (batch.baseOffset() < to) {
+                        visitor.accept(batch);
+                    }
+                    next = batch.nextOffset();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** False for a marker that compaction has emptied. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import org.apache.kafka.common.TopicPartition;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -83,7 +84,7 @@ public final class ProducerNotes {
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());
         coordinators().forEach((index, partition) -> {
             if (partition.leader == broker.brokerId() && !noted.contains(index)) {
-                var note = new Producers(link.name(), link.generation(), index, producers(index, partition));
+                var note = new Producers(link.name(), link.generation(), index, producers(link, index, partition));
                 journal.put(key(note), note);
             }
         });
@@ -125,7 +126,7 @@ public final class ProducerNotes {
         return topic == null ? Map.of() : topic.partitions();
     }
 
-    private List<Producer> producers(int index, PartitionRegistration partition) {
+    private List<Producer> producers(Link link, int index, PartitionRegistration partition) {
         Option<TxnMetadataCacheEntry> cache = broker.requests()
                 .apis()
                 .txnCoordinator()
@@ -135,18 +136,20 @@ public final class ProducerNotes {
         if (cache.isEmpty() || cache.get().coordinatorEpoch() != partition.leaderEpoch) {
             throw new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId());
         }
+        UnifiedLog log = broker.server().replicaManager().localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));
+        var commits = LastCommits.of(log, link.spec());
         return cache.get().metadataPerTransactionalId().values().stream()
-                .map(entry -> entry.inLock(() -> producer(entry)))
+                .map(entry -> entry.inLock(() -> producer(entry, commits.getOrDefault(entry.producerId(), Map.of()))))
                 .toList();
     }
 
     /** A deposed cluster completes a commit without writing its markers, so both states count. */
-    private static Producer producer(TransactionMetadata entry) {
+    private static Producer producer(TransactionMetadata entry, Map<String, Integer> lastCommits) {
         boolean committed =
                 entry.state() == TransactionState.PREPARE_COMMIT || entry.state() == TransactionState.COMPLETE_COMMIT;
         int recordsEpoch =
                 entry.producerEpoch() - (entry.clientTransactionVersion().supportsEpochBump() ? 1 : 0);
         return new Producer(
-                entry.transactionalId(), entry.producerId(), entry.prevProducerId(), committed ? recordsEpoch : -1);
+                entry.transactionalId(), entry.producerId(), entry.prevProducerId(), entry.producerEpoch(), committed ? recordsEpoch : -1, lastCommits);
     }
 }

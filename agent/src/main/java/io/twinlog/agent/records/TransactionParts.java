@@ -43,10 +43,11 @@ final class TransactionParts {
         this.cut = cut;
         undone.forEach(transaction -> firstOffsets.put(transaction.producerId(), transaction.firstOffset()));
         for (var producer : log.activeProducers()) {
-            if (producer.currentTxnStartOffset() >= 0
-                    && committedEpochs.getOrDefault(producer.producerId(), -1) == producer.producerEpoch()) {
-                unmarked.add(producer.producerId());
+            if (producer.currentTxnStartOffset() >= 0) {
                 firstOffsets.putIfAbsent(producer.producerId(), producer.currentTxnStartOffset());
+                if (committedEpochs.getOrDefault(producer.producerId(), -1) == producer.producerEpoch()) {
+                    unmarked.add(producer.producerId());
+                }
             }
         }
     }
@@ -70,9 +71,9 @@ final class TransactionParts {
             offsets.add(topic.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), value)));
             piece.clear();
         };
-        Set<Long> committers = new HashSet<>(unmarked);
+        Set<Long> committers = new HashSet<>(firstOffsets.keySet());
         long[] records = {0};
-        scan(isEmpty() ? cut : Math.min(cut, Collections.min(firstOffsets.values())), end, batch -> {
+        Batches.scan(log, isEmpty() ? cut : Math.min(cut, Collections.min(firstOffsets.values())), end, batch -> {
             if (Batches.isCommit(batch)) {
                 if (batch.baseOffset() >= cut) {
                     committers.add(batch.producerId());
@@ -103,24 +104,5 @@ final class TransactionParts {
                 && !batch.isControlBatch()
                 && batch.lastOffset() < cut
                 && batch.baseOffset() >= firstOffsets.getOrDefault(batch.producerId(), cut);
-    }
-
-    private void scan(long from, long to, Consumer<RecordBatch> visitor) {
-        long next = Math.max(from, log.logStartOffset());
-        try {
-            for (long before = -1; before < next && next < to; ) {
-                before = next;
-                for (RecordBatch batch : log.read(next, PIECE_BYTES, FetchIsolation.LOG_END, true)
-                        .records
-                        .batches()) {
-                    if (batch.baseOffset() < to) {
-                        visitor.accept(batch);
-                    }
-                    next = batch.nextOffset();
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.Producer;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.call.Operator;
@@ -27,6 +29,7 @@ final class Holdings {
     private Quarantined.@Nullable AllReads notes;
     private @Nullable List<Event> events;
     private @Nullable Pieces pieces;
+    private final Map<List<Object>, Quarantined.Producer> producers = new HashMap<>();
     private @Nullable Map<Long, String> names;
 
     /** @param link null for every link */
@@ -81,6 +84,15 @@ final class Holdings {
             names = found;
         }
         return names;
+    }
+
+    /** What a rejoin noted of a producer, also under the ID that it had before. */
+    synchronized Quarantined.@Nullable Producer producer(String name, int generation, long id) {
+        if (producers.isEmpty()) {
+            notes().producers().forEach(note -> note.producers().forEach(one -> LongStream.of(one.previousId(), one.id())
+                    .forEach(either -> producers.put(List.of(note.link(), note.generation(), either), one))));
+        }
+        return producers.get(List.<Object>of(name, generation, id));
     }
 
     private synchronized Pieces pieces() {

@@ -1,5 +1,8 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.clients.producer.Producer;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.util.Collections;
@@ -15,10 +18,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.CompressionType;
 
-/** Puts the parts of committed transactions together across ranges, and tells which are not whole. */
+/** Puts the parts of transactions together across ranges, and tells which are not whole. */
 final class LostTransactions {
     private final Map<Key, Unit> units = new LinkedHashMap<>();
     private final Set<Long> expired = new HashSet<>();
+
+    /** By producer ID and then topic-partition, the epoch of its last marker there. */
+    private final Map<Long, Map<String, Integer>> lastMarkers = new HashMap<>();
+
     private CompressionType codec = CompressionType.NONE;
     private int largestCompressed;
     private int largestBatch;
@@ -27,13 +34,18 @@ final class LostTransactions {
      * One transaction. The older transaction protocol keeps an epoch for many, and the logs do not show which parts belong
      * together, so there it is all that the producer committed in the epoch.
      */
-    record Key(String link, int generation, long producerId, int producerEpoch) {
+    record Key(String link, int generation, long producerId, int producerEpoch, String outcome) {
         static Key of(Saved saved, LostRecord record) {
             return new Key(
                     saved.link(),
                     saved.generation(),
                     Objects.requireNonNull(record.producerId()),
-                    record.producerEpoch());
+                    record.producerEpoch(),
+                    Objects.requireNonNull(record.transaction()));
+        }
+
+        Key with(String other) {
+            return new Key(link, generation, producerId, producerEpoch, other);
         }
     }
 
@@ -41,12 +53,11 @@ final class LostTransactions {
         final Key key;
         final Set<Saved> ranges = Collections.newSetFromMap(new IdentityHashMap<>());
 
-        /** Its committed records, by their range's ID. */
+        /** Its records, by their range's ID. */
         final Map<String, Long> records = new TreeMap<>();
 
         long bytes;
         private boolean ownEpoch;
-        private boolean hasOpenPart;
 
         Unit(Key key) {
             this.key = key;
@@ -65,14 +76,16 @@ final class LostTransactions {
                 largestCompressed = batch.sizeInBytes();
             }
             RangeReader.End end = range.endOf(batch);
-            if (end == null || end.outcome().equals(LostRecord.ABORTED)) {
+            if (batch.isControlBatch()) {
+                noteMarker(saved, batch.producerId(), batch.producerEpoch());
+            }
+            if (end == null) {
                 return;
             }
             Unit unit = units.computeIfAbsent(
-                    new Key(saved.link(), saved.generation(), batch.producerId(), batch.producerEpoch()), Unit::new);
-            if (end.outcome().equals(LostRecord.OPEN)) {
-                unit.hasOpenPart = true;
-                return;
+                    new Key(saved.link(), saved.generation(), batch.producerId(), batch.producerEpoch(), end.outcome()), Unit::new);
+            if (end.offset() == null && end.outcome().equals(LostRecord.COMMITTED)) {
+                noteMarker(saved, batch.producerId(), batch.producerEpoch() + 1);
             }
             unit.ownEpoch |= end.producerEpoch() > batch.producerEpoch();
             unit.ranges.add(saved);
@@ -81,6 +94,10 @@ final class LostTransactions {
                 unit.bytes += record.bytes();
             });
         });
+    }
+
+    private void noteMarker(Saved saved, long producer, int epoch) {
+        lastMarkers.computeIfAbsent(producer, first -> new HashMap<>()).merge(RangeReplay.target(saved).toString(), epoch, Math::max);
     }
 
     /** A record may fit its topic only as compressed as it came. */
@@ -93,22 +110,23 @@ final class LostTransactions {
     }
 
     /** Each producer's in the order in which it wrote them. */
-    List<Unit> committed() {
+    List<Unit> with(Set<String> outcomes) {
         return units.values().stream()
-                .filter(unit -> !unit.records.isEmpty())
+                .filter(unit -> outcomes.contains(unit.key.outcome()) && !unit.records.isEmpty())
                 .sorted(Comparator.<Unit>comparingInt(unit -> unit.key.generation())
                         .thenComparingInt(unit -> unit.key.producerEpoch())
-                        .thenComparingLong(unit -> unit.key.producerId()))
+                        .thenComparingLong(unit -> unit.key.producerId())
+                        .thenComparing(unit -> unit.key.outcome().equals(LostRecord.OPEN)))
                 .toList();
     }
 
     /** Why the quarantine may not hold all of a transaction. Every range of its generation must have been read. */
-    Optional<String> flaw(Unit unit, List<Quarantined.Purged> purged) {
+    Optional<String> flaw(Unit unit, Holdings holder) {
         long producer = unit.key.producerId();
         if (unit.ranges.stream().anyMatch(saved -> saved.transactions() == null)) {
             return Optional.of("only an old writer's rejoin saves all the parts of a transaction, since release 0.3.0");
         }
-        if (purged.stream()
+        if (holder.notes().purged().stream()
                 .anyMatch(gone -> gone.link().equals(unit.key.link())
                         && gone.generation() == unit.key.generation()
                         && gone.producers().contains(producer))) {
@@ -117,8 +135,29 @@ final class LostTransactions {
         if (expired.contains(producer)) {
             return Optional.of("retention had removed records of its producer before they were saved");
         }
-        return unit.ownEpoch && unit.hasOpenPart
-                ? Optional.of("one partition had lost its commit marker, and perhaps records")
-                : Optional.empty();
+        if (unit.key.outcome().equals(LostRecord.OPEN)) {
+            Unit committed = units.get(unit.key.with(LostRecord.COMMITTED));
+            return units.containsKey(unit.key.with(LostRecord.ABORTED)) || (committed != null && committed.ownEpoch)
+                    ? Optional.of("it may have ended in another partition")
+                    : Optional.empty();
+        }
+        return lostTail(unit, holder.producer(unit.key.link(), unit.key.generation(), producer));
+    }
+
+    /** A log that has a later marker of the producer has all that the producer wrote before. */
+    private Optional<String> lostTail(Unit unit, Quarantined.@Nullable Producer known) {
+        int epoch = unit.key.producerEpoch();
+        if (unit.ownEpoch && units.containsKey(unit.key.with(LostRecord.OPEN))) {
+            return Optional.of("the old writer had lost one of its commit markers, and perhaps records");
+        }
+        if (unit.ownEpoch && (known == null || (known.id() == unit.key.producerId() && known.epoch() <= epoch))) {
+            return Optional.of("the old writer's coordinator had lost the list of its partitions");
+        }
+        Map<String, Integer> seen = lastMarkers.getOrDefault(unit.key.producerId(), Map.of());
+        return (known == null || known.id() != unit.key.producerId() ? Map.<String, Integer>of() : known.lastCommits())
+                .entrySet().stream()
+                        .filter(due -> due.getValue() > epoch && seen.getOrDefault(due.getKey(), -1) <= epoch)
+                        .map(due -> "the old writer had lost the end of " + due.getKey() + ", to which its producer wrote")
+                        .findFirst();
     }
 }

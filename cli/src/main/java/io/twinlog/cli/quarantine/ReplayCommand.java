@@ -1,5 +1,7 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.HashSet;
+import java.util.Locale;
 import io.twinlog.cli.ClusterCommand;
 import io.twinlog.cli.Confirmation;
 import io.twinlog.cli.PeerOptions;
@@ -73,16 +75,16 @@ final class ReplayCommand extends ClusterCommand {
     @Nullable
     Long producerId;
 
-    @Option(names = "--transactional-id", paramLabel = "ID", description = "Only this producer's transactions.")
-    @Nullable
-    String transactionalId;
+    @Option(names = "--transactional-id", split = ",", paramLabel = "ID", description = "Only these producers' transactions.")
+    Set<String> transactionalIds = new HashSet<>();
 
     @Option(
             names = "--transactions",
-            paramLabel = "committed",
-            description = "Also the transactions that had committed, each whole or not at all.")
-    @Nullable
-    String transactions;
+            split = ",",
+            paramLabel = "OUTCOME",
+            description = "Also the transactions that were committed, each whole or not at all. With --transactional-id also those"
+                    + " that were open, on your word that their producer had finished them, as Flink has at a checkpoint.")
+    List<String> transactions = new ArrayList<>();
 
     @Option(
             names = "--overwrite-newer",
@@ -94,17 +96,17 @@ final class ReplayCommand extends ClusterCommand {
 
     @Override
     protected void run(Remote cluster) {
-        selection.requireChoice(all || transactionalId != null);
-        if (transactions != null && !transactions.equalsIgnoreCase(LostRecord.COMMITTED)) {
-            throw new Refusal(
-                    "Only --transactions committed can be replayed, since open and aborted ones never took effect;"
-                            + " 'quarantine export' prints their records.");
+        selection.requireChoice(all || !transactionalIds.isEmpty());
+        Set<String> allowed = transactionalIds.isEmpty() ? Set.of(LostRecord.COMMITTED) : Set.of(LostRecord.COMMITTED, LostRecord.OPEN);
+        if (!allowed.containsAll(outcomes())) {
+            throw new Refusal("--transactions takes 'committed', and with --transactional-id 'open' too; 'quarantine export' prints the records of the rest.");
         }
         Holdings holder = new Holdings(cluster, options.link());
         List<Saved> ranges = selection.of(holder, output);
-        if (transactionalId != null && !holder.names().containsValue(transactionalId)) {
-            throw new Refusal(
-                    "This cluster has noted no transactional ID '" + transactionalId + "'; 'twinlog lost' lists them.");
+        for (String name : transactionalIds) {
+            if (!holder.names().containsValue(name)) {
+                throw new Refusal("This cluster has noted no transactional ID '" + name + "'; 'quarantine list --by producer' lists them.");
+            }
         }
         LostTransactions survey = new LostTransactions();
         holder.each(withTransactions() ? wholeLosses(holder, ranges) : ranges, output, survey::read);
@@ -112,8 +114,7 @@ final class ReplayCommand extends ClusterCommand {
             confirmation.ask("Write the chosen records of %s to the writer at %s?"
                     .formatted(Text.count(ranges.size(), "range"), writer.get(0)));
         }
-        long largest = survey.committed().stream()
-                .mapToLong(unit -> withTransactions() ? unit.bytes : 0)
+        long largest = survey.with(outcomes()).stream().mapToLong(unit -> unit.bytes)
                 .max()
                 .orElse(0);
         try (Remote target = options.connect(writer, writerConfig);
@@ -134,7 +135,13 @@ final class ReplayCommand extends ClusterCommand {
     }
 
     private boolean withTransactions() {
-        return transactions != null || transactionalId != null;
+        return !outcomes().isEmpty();
+    }
+
+    private Set<String> outcomes() {
+        return transactions.isEmpty() && !transactionalIds.isEmpty()
+                ? Set.of(LostRecord.COMMITTED)
+                : transactions.stream().map(word -> word.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
     }
 
     /** Any range of the same loss may hold a part of a chosen transaction. */
@@ -169,7 +176,7 @@ final class ReplayCommand extends ClusterCommand {
             Replayer replayer = new Replayer(holder, target, fates);
             replayer.replayRecords(
                     ranges,
-                    record -> transactionalId == null && (producerId == null || producerId.equals(record.producerId())),
+                    record -> transactionalIds.isEmpty() && (producerId == null || producerId.equals(record.producerId())),
                     new Progress(output, ranges.size()));
             if (withTransactions()) {
                 replayer.replayTransactions(whole(holder, ranges, survey, replayer.tally));
@@ -185,15 +192,15 @@ final class ReplayCommand extends ClusterCommand {
     private List<Unit> whole(Holdings holder, List<Saved> ranges, LostTransactions survey, ReplayTally tally) {
         Set<String> chosen = ranges.stream().map(Saved::id).collect(Collectors.toSet());
         List<Unit> whole = new ArrayList<>();
-        for (Unit unit : survey.committed()) {
+        for (Unit unit : survey.with(outcomes())) {
             long producer = unit.key.producerId();
             String name = holder.names().getOrDefault(producer, Long.toString(producer));
             if (Collections.disjoint(chosen, unit.records.keySet())
                     || (producerId != null && producerId != producer)
-                    || (transactionalId != null && !transactionalId.equals(name))) {
+                    || (!transactionalIds.isEmpty() && !transactionalIds.contains(name))) {
                 continue;
             }
-            survey.flaw(unit, holder.notes().purged())
+            survey.flaw(unit, holder)
                     .or(() -> unit.ranges.stream()
                             .filter(saved -> !chosen.contains(saved.id()))
                             .map(saved -> "it also wrote to " + RangeReplay.target(saved) + ", which is not chosen")

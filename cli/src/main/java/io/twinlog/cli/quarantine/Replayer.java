@@ -95,7 +95,7 @@ final class Replayer {
         }
         Set<Long> producers = units.stream().map(unit -> unit.key.producerId()).collect(Collectors.toSet());
         Predicate<LostRecord> wanted =
-                record -> LostRecord.COMMITTED.equals(record.transaction()) && producers.contains(record.producerId());
+                record -> record.transaction() != null && producers.contains(record.producerId());
         round(held(List.copyOf(ranges.values())), wanted, (judged, round) -> {
             judged.forEach(range -> range.reader.forEach(record -> {
                 var group = wanted.test(record) ? groups.get(Key.of(range.saved, record)) : null;

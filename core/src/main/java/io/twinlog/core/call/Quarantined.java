@@ -72,12 +72,12 @@ public interface Quarantined {
     }
 
     /**
-     * What completes the transactions that a range had committed. The sets hold producer IDs.
+     * What completes a range's committed and open transactions. The sets hold producer IDs.
      *
      * @param key what the keys of the pieces start with
      * @param pieces where their batches from before the range lie in the quarantine topic, in order
      * @param records how many records those batches hold
-     * @param committers those with a committed transaction in the range
+     * @param committers those with a committed or open transaction in the range
      * @param unmarked those whose last transaction had committed, but had no marker in this partition yet
      * @param expired those of which retention had already removed records
      */
@@ -126,8 +126,12 @@ public interface Quarantined {
     /** The transactional IDs of one coordinator, as an old writer noted them at its rejoin. */
     record Producers(String link, int generation, int coordinator, List<Producer> producers) {}
 
-    /** @param committedEpoch the producer epoch of its last transaction's records if that committed, or else -1 */
-    record Producer(String transactionalId, long id, long previousId, int committedEpoch) {}
+    /**
+     * @param epoch the latest that its coordinator knew of
+     * @param committedEpoch the producer epoch of its last transaction's records if that committed, or else -1
+     * @param lastCommits by topic-partition, the epoch of the last commit marker due there, in transaction version 2
+     */
+    record Producer(String transactionalId, long id, long previousId, int epoch, int committedEpoch, Map<String, Integer> lastCommits) {}
 
     /** The producers whose lost transactions are no longer whole, since a range was purged. */
     record Purged(String link, int generation, Set<Long> producers) {}

@@ -1,0 +1,51 @@
+package io.twinlog.agent.records;
+
+import org.apache.kafka.coordinator.transaction.TransactionLog;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import java.util.HashMap;
+import io.twinlog.core.link.LinkSpec;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.common.record.internal.Record;
+
+/**
+ * Reads from a coordinator's log which partitions each producer's last commits went to. A power failure takes a different
+ * tail from every log, and only this shows that a transaction has lost all that it wrote to one of them.
+ */
+final class LastCommits {
+    /** Only what was not yet on disk can be lost, so the end of the log is enough. */
+    private static final int RECORDS = 200_000;
+
+    private static final int PARTITIONS_A_PRODUCER = 1000;
+
+    private LastCommits() {}
+
+    /** By producer ID and then topic-partition, the producer epoch of the last commit marker due there. */
+    static Map<Long, Map<String, Integer>> of(UnifiedLog log, LinkSpec link) {
+        Map<Long, Map<String, Integer>> commits = new HashMap<>();
+        Batches.scan(log, log.logEndOffset() - RECORDS, log.logEndOffset(), batch -> {
+            for (Record record : batch) {
+                if (record.hasKey() && TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord entry) {
+                    note(entry.metadata(), link, commits);
+                }
+            }
+        });
+        return commits;
+    }
+
+    /** The older transaction protocol gives its commits no number by which a marker could be matched. */
+    private static void note(TransactionMetadata entry, LinkSpec link, Map<Long, Map<String, Integer>> commits) {
+        if (entry.state() != TransactionState.PREPARE_COMMIT || !entry.clientTransactionVersion().supportsEpochBump()) {
+            return;
+        }
+        Map<String, Integer> last = commits.computeIfAbsent(entry.producerId(), first -> new LinkedHashMap<>(16, 1, true));
+        entry.topicPartitions().stream()
+                .filter(partition -> link.coversTopic(partition.topic()))
+                .forEach(partition -> last.put(partition.toString(), (int) entry.producerEpoch()));
+        while (last.size() > PARTITIONS_A_PRODUCER) {
+            last.remove(last.keySet().iterator().next());
+        }
+    }
+}
