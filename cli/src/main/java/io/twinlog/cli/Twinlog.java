@@ -49,6 +49,7 @@ public final class Twinlog {
             LostCommand.class,
             QuarantineCommands.class,
             VerifyCommand.class,
+            PermissionsCommand.class,
             ConsoleCommand.class,
             WitnessCommand.class,
             SandboxCommands.class,

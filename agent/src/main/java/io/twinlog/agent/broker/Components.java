@@ -51,6 +51,7 @@ final class Components {
         all.add(new io.twinlog.agent.groups.Groups(broker));
 
         // Topic sync, upgrades and status.
+        all.add(new io.twinlog.agent.mirror.Renames(broker));
         all.add(new Naming(broker));
         all.add(new LinkGuards(broker));
         all.add(new io.twinlog.agent.permissions.Permissions(broker));

@@ -14,6 +14,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import io.twinlog.core.sync.LinkRules;
@@ -117,6 +118,10 @@ final class LinkStore {
             serving.linked(next, batch);
         }
         ownGrants.committed(commit);
+        if (commit.attachments().keySet().stream().anyMatch(name -> name.startsWith(StoredPoint.KEY_PREFIX))) {
+            // Kafka's linger would be a sixth of the point's age, and there is nothing to batch it with.
+            log.hurry();
+        }
         return new Store.Committed(true, next);
     }
 

@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The standby's side of one coordinator: streams the writer's offsets into it for one generation. For one thread. */
 final class Following {
-    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration POLL = Duration.ofSeconds(1);
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Coordinator coordinator;
     private final ShadowReader reader;
     private final int generation;
     private final Consumer<Link> beforeFirstCopy;
+    private final Unplaced unplaced;
     private boolean dismissed;
     private @Nullable Basis replacedOn;
     private volatile @Nullable LinkSpec replacedFor;
@@ -39,7 +40,7 @@ final class Following {
     private volatile Set<Long> openProducers = Set.of();
 
     /** When any part changes, changes alone no longer say how the local groups differ from the writer's. */
-    private record Basis(GroupLedger<CoordinatorRecord> ledger, LinkSpec spec, boolean whole) {}
+    private record Basis(GroupLedger<CoordinatorRecord> ledger, List<LinkSpec> links, boolean whole) {}
 
     /** @param skipped the groups that are live or were written here, and so must be looked at again */
     private record Outcome(Set<String> skipped, Set<String> live) {}
@@ -48,6 +49,7 @@ final class Following {
         this.beforeFirstCopy = beforeFirstCopy;
         this.coordinator = coordinator;
         this.reader = reader;
+        unplaced = new Unplaced(coordinator);
         this.generation = generation;
     }
 
@@ -68,6 +70,7 @@ final class Following {
                 dismissed = coordinator.run(this::dismiss);
             }
             copy(link);
+            unplaced.review(link.spec(), reader.ledger());
             if (atEnd) {
                 currentNanos = System.nanoTime();
             }
@@ -103,10 +106,15 @@ final class Following {
         return conflicts;
     }
 
+    Set<String> unplaced() {
+        return unplaced.groups();
+    }
+
     private boolean dismiss(Shard shard, List<CoordinatorRecord> records) {
         checkStillFollows(shard);
         if (shard.access() == GroupAccess.CLOSED) {
-            Copies.dismissMembers(shard, records);
+            // They have moved, and are not live on the standby.
+            Copies.dismissMembers(shard, name -> true, records);
         }
         return true;
     }
@@ -114,7 +122,7 @@ final class Following {
     private void copy(Link link) {
         GroupLedger<CoordinatorRecord> ledger = reader.ledger();
         // A cluster that rejoins has no earlier copy, only offsets of its own.
-        Basis basis = new Basis(ledger, link.spec(), reader.isWhole() || link.phase() == Phase.REJOINING);
+        Basis basis = new Basis(ledger, coordinator.links(), reader.isWhole() || link.phase() == Phase.REJOINING);
         boolean startOver = !basis.equals(replacedOn);
         Set<String> names = ledger.takeChanged();
         if (!startOver && names.isEmpty() && System.nanoTime() - wroteNanos < REVIEW_NANOS) {

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
@@ -12,11 +13,16 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +41,7 @@ final class Promotion {
 
     private final Job job;
     private final Link link;
+    private Stragglers stragglers;
     private final Findings found = new Findings();
     private boolean transactionsSettled;
     private boolean transactionsWait;
@@ -42,10 +49,15 @@ final class Promotion {
     Promotion(Job job) {
         this.job = job;
         this.link = job.link;
+        stragglers = new Stragglers(job.site);
     }
 
-    /** For a link in PROMOTING. */
-    CompletableFuture<Link> run(Order order) {
+    /**
+     * For a link in PROMOTING.
+     *
+     * @param ends a switchover's final point, as far as it is known
+     */
+    CompletableFuture<Link> run(Order order, Positions ends) {
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
@@ -57,15 +69,38 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
+        Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
                 .thenApply(cut -> found.toCuts(
-                        generation, failover, order.keepsTransactions(), Rounds.partitions(job.site, link)))
-                .thenCompose(cuts -> job.phase("settle", "settling groups and transactions", () -> settle(cuts)))
+                        generation,
+                        failover && !order.resumes(),
+                        order.keepsTransactions(),
+                        Rounds.partitions(job.site, link)))
+                .thenCompose(cuts -> settling.isEmpty()
+                        ? settlePhase(cuts, order)
+                        : settling.get()
+                                .thenCompose(foreseen -> foreseen.equals(cuts)
+                                        ? completedFuture(cuts)
+                                        : settleGroups(cuts).thenApply(clamped -> cuts)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
                     return commit(Transitions.open(link), cuts, report, fenced.thenApply(safe -> job.timeline.whole()));
                 });
+    }
+
+    /** A switchover that aborts nothing cuts each log at its end, so the coordinators need not wait for the leaders. */
+    private Optional<Cuts> foreseenCuts(Order order, Positions ends) {
+        Map<PartitionId, Position> linked = new HashMap<>(ends.byPartition());
+        Set<PartitionId> partitions = Rounds.partitions(job.site, link);
+        linked.keySet().retainAll(partitions);
+        return order.keepsTransactions() && !ends.equals(Positions.NONE) && linked.size() == partitions.size()
+                ? Optional.of(new Cuts(link.generation() + 1, false, new Positions(linked), Set.of(), Set.of(), true))
+                : Optional.empty();
+    }
+
+    private CompletableFuture<Cuts> settlePhase(Cuts cuts, Order order) {
+        return job.phase("settle", "settling groups and transactions", () -> settle(cuts, order));
     }
 
     /**
@@ -128,6 +163,7 @@ final class Promotion {
 
     /** Fails unless there is progress. A pending partition whose topic was deleted needs no cut. */
     private CompletableFuture<Cuts> cutPending(Cuts earlier) {
+        stragglers = new Stragglers(job.site);
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
         return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
@@ -142,13 +178,25 @@ final class Promotion {
     private CompletableFuture<Done> cut(@Nullable Set<PartitionId> only, Set<PartitionId> wanted, Duration timeout) {
         Steps.CutPartitions step = new Steps.CutPartitions(link.at(), only, false);
         return Rounds.ask(
-                job.site, step, timeout, found::add, () -> found.cuts.keySet().containsAll(wanted));
+                job.site,
+                toEach(step, timeout),
+                found::add,
+                () -> found.cuts.keySet().containsAll(wanted));
     }
 
-    private CompletableFuture<Cuts> settle(Cuts cuts) {
+    private <R> IntFunction<CompletableFuture<R>> toEach(Call<R> step, Duration timeout) {
+        return id -> stragglers.unlessSilent(id, job.site.call(new Address.Broker(id), step, timeout));
+    }
+
+    /** The coordinators of a cluster that resumes still have their transactions, and the shadow is out of date. */
+    private CompletableFuture<Cuts> settle(Cuts cuts, Order order) {
+        if (order.resumes()) {
+            return settleGroups(cuts).thenApply(settled -> cuts);
+        }
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
                 link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
-        Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, transactions, ended -> {});
+        Supplier<CompletableFuture<Done>> round =
+                Rounds.coordinators(job.site, toEach(transactions, Site.LONG), ended -> {});
         Supplier<CompletableFuture<Done>> noted = () -> round.get().thenApply(all -> {
             transactionsSettled = true;
             return all;
@@ -161,7 +209,9 @@ final class Promotion {
 
     private CompletableFuture<Done> settleGroups(Cuts cuts) {
         Steps.SettleGroups groups = new Steps.SettleGroups(link.at(), cuts);
-        return briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, groups, found.rewoundGroups::addAll));
+        return briefly(
+                job.sleep(PATIENCE),
+                Rounds.coordinators(job.site, toEach(groups, Site.LONG), found.rewoundGroups::addAll));
     }
 
     /** Repeats a round until it is complete, or until it is time to go on without the stragglers. */
@@ -178,7 +228,7 @@ final class Promotion {
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
                                 .unsettled(transactionsWait, cuts.generation())
-                                .report(report.withTimes(phases, found.lossWindow()), slices)
+                                .report(report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null), slices)
                                 .attachments())));
     }
 }

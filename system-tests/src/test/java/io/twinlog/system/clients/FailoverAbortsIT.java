@@ -8,6 +8,7 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
@@ -31,6 +31,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -41,10 +42,11 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Transactions that a failover aborts, and the rejoins after it. Each test ends with the other cluster writing. */
+/** Transactions that a failover aborts, and the rejoins after it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FailoverAbortsIT {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
     private static final Duration EXPIRATION = Duration.ofSeconds(40);
     private static final String AHEAD = "ahead";
     private static final String BEHIND = "behind";
@@ -80,54 +82,9 @@ class FailoverAbortsIT {
         Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
     }
 
-    /** As kafkajs and aiokafka do. The first numbers a failed batch's successor as it numbered that batch. */
-    @Test
-    @Order(1)
-    void aClientThatCannotTakeANewIdentityAbortsAndGoesOnWithItsOldOne() throws Exception {
-        String id = "simple";
-        transactors.start(id, 1);
-        TransactionDescription held;
-        try (Wire old = wire()) {
-            held = old.describe(id);
-            for (String topic : List.of(AHEAD, BEHIND)) {
-                assertThat(old.begin(held, id, topic)).isEqualTo(Errors.NONE);
-                assertThat(old.produceUntilAnswered(topic, held, id, 0, "cut")).isEqualTo(Errors.NONE);
-            }
-            awaitStandby();
-            sandbox.cut(writer, standby());
-            assertThat(old.produceUntilAnswered(AHEAD, held, id, 1, "lost")).isEqualTo(Errors.NONE);
-        }
-        sandbox.kill(writer);
-        failOver();
-
-        try (Wire wire = wire()) {
-            assertThat(wire.begin(held, id, TRANSFERS)).isEqualTo(Errors.NONE);
-            assertThat(wire.produceUntilAnswered(BEHIND, held, id, 0, "cut")).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
-            assertThat(wire.commit(held, id, OLDEST_END)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
-            assertThat(wire.end(held, id, OLDEST_END, false)).isEqualTo(Errors.NONE);
-
-            for (var next : Map.of(AHEAD, 2, BEHIND, 0).entrySet()) {
-                assertThat(wire.begin(held, id, next.getKey())).isEqualTo(Errors.NONE);
-                for (int attempt = 0; attempt < 2; attempt++) {
-                    assertThat(wire.produceUntilAnswered(next.getKey(), held, id, next.getValue(), "new"))
-                            .isEqualTo(Errors.NONE);
-                }
-            }
-            assertThat(wire.commit(held, id, OLDEST_END)).isEqualTo(Errors.NONE);
-            assertThat(awaitValue(writer, AHEAD, "new")).containsExactly("new");
-            assertThat(awaitValue(writer, BEHIND, "new")).containsExactly("new");
-
-            transactors.start(id, 1);
-            assertThat(wire.describe(id).producerId())
-                    .as("of a new instance, since the lost records may hold the next epoch")
-                    .isNotEqualTo(held.producerId());
-        }
-        rejoin();
-    }
-
     /** Kafka's abort of the old transaction is refused for good by the offsets log, which knows a later epoch. */
     @Test
-    @Order(2)
+    @Order(1)
     void aRejoinEndsAlthoughTheTransactionLogLostMoreThanTheOffsetsLog() throws Exception {
         String id = "pipeline";
         KafkaProducer<String, String> producer = transactors.start(id, 2);
@@ -162,6 +119,51 @@ class FailoverAbortsIT {
                 .containsExactly("1", "2", "3", "4", "6");
     }
 
+    /** As kafkajs and aiokafka do. The first numbers a failed batch's successor as it numbered that batch. */
+    @Test
+    @Order(2)
+    void aClientThatCannotTakeANewIdentityAbortsAndGoesOnWithItsOldOne() throws Exception {
+        String id = "simple";
+        transactors.start(id, 1);
+        TransactionDescription held;
+        try (Wire old = wire()) {
+            held = old.describe(id);
+            for (String topic : List.of(AHEAD, BEHIND)) {
+                assertThat(old.begin(held, id, topic)).isEqualTo(Errors.NONE);
+                assertThat(old.produceUntilAnswered(topic, held, id, 0, "cut")).isEqualTo(Errors.NONE);
+            }
+            awaitStandby();
+            sandbox.cut(writer, standby());
+            assertThat(old.produceUntilAnswered(AHEAD, held, id, 1, "lost")).isEqualTo(Errors.NONE);
+        }
+        sandbox.kill(writer);
+        failOver();
+
+        try (Wire wire = wire()) {
+            assertThat(wire.begin(held, id, TRANSFERS)).isEqualTo(Errors.NONE);
+            assertThat(wire.produceUntilAnswered(BEHIND, held, id, 0, "cut")).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+            assertThat(wire.commit(held, id, OLDEST_END)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+            assertThat(wire.end(held, id, OLDEST_END, false)).isEqualTo(Errors.NONE);
+
+            for (var next : Map.of(AHEAD, 2, BEHIND, 0).entrySet()) {
+                assertThat(wire.begin(held, id, next.getKey())).isEqualTo(Errors.NONE);
+                for (int attempt = 0; attempt < 2; attempt++) {
+                    assertThat(wire.produceUntilAnswered(next.getKey(), held, id, next.getValue(), "new"))
+                            .isEqualTo(Errors.NONE);
+                }
+            }
+            assertThat(wire.commit(held, id, OLDEST_END)).isEqualTo(Errors.NONE);
+            assertThat(awaitValue(writer, AHEAD, "new")).containsExactly("new");
+            assertThat(awaitValue(writer, BEHIND, "new")).containsExactly("new");
+
+            transactors.start(id, 1);
+            assertThat(wire.describe(id).producerId())
+                    .as("of a new instance, since the lost records may hold the next epoch")
+                    .isNotEqualTo(held.producerId());
+        }
+        rejoin();
+    }
+
     @Test
     @Order(3)
     void aZombieStaysFencedAlthoughTheStandbyWasAwayForLongerThanIdsLast() throws Exception {
@@ -182,6 +184,33 @@ class FailoverAbortsIT {
         assertThatThrownBy(() -> send(zombie, TRANSFERS, "zombie")).isInstanceOf(KafkaException.class);
         assertThatThrownBy(zombie::abortTransaction).isInstanceOf(ProducerFencedException.class);
         commitAfterFlip(successor, TRANSFERS, "successor after");
+        rejoin();
+    }
+
+    @Test
+    @Order(4)
+    void anOldWriterWhoseLinkIsDeletedEndsItsTransactionsAsPlainKafkaDoes() {
+        Map<String, Object> settings =
+                sandbox.clientSettings(sandbox.cluster(writer).direct());
+        settings.putAll(Map.of("transactional.id", "left", "transaction.timeout.ms", 600_000));
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.initTransactions();
+            begin(producer, 7);
+            sandbox.twinlog(standby(), "failover", "--depose-live-writer");
+            Await.until(
+                    LIMIT,
+                    () -> sandbox.twinlog(writer, "status")
+                            .path("phase")
+                            .asText()
+                            .equalsIgnoreCase("deposed"),
+                    () -> "the old writer has not heard of the failover");
+
+            sandbox.twinlog(writer, "link", "delete");
+
+            producer.commitTransaction();
+        }
+        assertThat(stableOffset()).isEqualTo(7);
+        assertThat(awaitValue(writer, TRANSFERS, "7")).containsOnlyOnce("7");
     }
 
     @SuppressWarnings("removal")
@@ -192,14 +221,8 @@ class FailoverAbortsIT {
                 Map.of(INPUT, new OffsetAndMetadata(offset)), new ConsumerGroupMetadata("pipeline"));
     }
 
-    private long stableOffset() {
-        try (Admin admin = admin()) {
-            return get(admin.listConsumerGroupOffsets(
-                                    "pipeline", new ListConsumerGroupOffsetsOptions().requireStable(true))
-                            .partitionsToOffsetAndMetadata())
-                    .get(INPUT)
-                    .offset();
-        }
+    private Long stableOffset() {
+        return Stored.committed(sandbox.cluster(writer).direct(), "pipeline", INPUT);
     }
 
     /** Its last segment. */

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
@@ -49,6 +51,15 @@ record Stored(String topic, int partition, long offset, String value) {
                 readAll(bootstrapServers, topic).stream().map(Stored::value).toList();
         Await.until(LIMIT, () -> values.get().contains(last), () -> bootstrapServers + " does not show " + last);
         return values.get();
+    }
+
+    /** A group's offset, once no transaction's marker is outstanding; null if it has none. */
+    static Long committed(String bootstrapServers, String group, TopicPartition partition) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", bootstrapServers, "group.id", group);
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            OffsetAndMetadata committed = consumer.committed(Set.of(partition)).get(partition);
+            return committed == null ? null : committed.offset();
+        }
     }
 
     long number() {
