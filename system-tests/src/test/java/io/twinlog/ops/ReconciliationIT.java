@@ -6,13 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
@@ -50,7 +50,8 @@ class ReconciliationIT {
         sandbox = Sandbox.up(dir, new SandboxOptions().heap("1g"));
         east = new Applications(sandbox, sandbox.east().direct());
         west = new Applications(sandbox, sandbox.west().direct());
-        Stream.of("debits", "credits", "bulk", "saved", "unsynced", "results").forEach(topic -> east.create(topic, Map.of(), 101, 102));
+        Stream.of("debits", "credits", "bulk", "saved", "unsynced", "results")
+                .forEach(topic -> east.create(topic, Map.of(), 101, 102));
         east.create("fees", Map.of("min.insync.replicas", "1"), 103);
         east.create("balances", Map.of("cleanup.policy", "compact"), 101, 102);
         east.create("large", Map.of("max.message.bytes", "50000000"), 101, 102);
@@ -64,7 +65,10 @@ class ReconciliationIT {
         Applications.send(open, "results", "k", "open");
         await().atMost(LIMIT)
                 .ignoreExceptions()
-                .until(() -> west.logEnd("debits") == 3 && west.logEnd("credits") == 1 && west.logEnd("fees") == 1 && west.logEnd("results") == 1);
+                .until(() -> west.logEnd("debits") == 3
+                        && west.logEnd("credits") == 1
+                        && west.logEnd("fees") == 1
+                        && west.logEnd("results") == 1);
         sandbox.awaitPromotable(WEST);
         sandbox.cut(EAST, WEST);
         sandbox.cut(WEST, EAST);
@@ -162,7 +166,7 @@ class ReconciliationIT {
                         "credits unmarked unmarked committed false",
                         "debits torn torn committed true",
                         "debits crossed crossed committed true",
-"debits open open open true",
+                        "debits open open open true",
                         "fees unmarked unmarked committed true");
         assertThat(records).allMatch(one -> one.path("producer_id").isTextual());
     }

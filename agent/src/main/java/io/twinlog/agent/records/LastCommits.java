@@ -1,14 +1,14 @@
 package io.twinlog.agent.records;
 
-import org.apache.kafka.coordinator.transaction.TransactionLog;
-import org.apache.kafka.coordinator.transaction.TransactionMetadata;
-import java.util.HashMap;
 import io.twinlog.core.link.LinkSpec;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.coordinator.transaction.TransactionLog;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * Reads from a coordinator's log which partitions each producer's last commits went to. A power failure takes a different
@@ -27,7 +27,9 @@ final class LastCommits {
         Map<Long, Map<String, Integer>> commits = new HashMap<>();
         Batches.scan(log, log.logEndOffset() - RECORDS, log.logEndOffset(), batch -> {
             for (Record record : batch) {
-                if (record.hasKey() && TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord entry) {
+                if (record.hasKey()
+                        && TransactionLog.read(record.key(), record.value())
+                                instanceof TransactionLog.TxnRecord entry) {
                     note(entry.metadata(), link, commits);
                 }
             }
@@ -37,10 +39,12 @@ final class LastCommits {
 
     /** The older transaction protocol gives its commits no number by which a marker could be matched. */
     private static void note(TransactionMetadata entry, LinkSpec link, Map<Long, Map<String, Integer>> commits) {
-        if (entry.state() != TransactionState.PREPARE_COMMIT || !entry.clientTransactionVersion().supportsEpochBump()) {
+        if (entry.state() != TransactionState.PREPARE_COMMIT
+                || !entry.clientTransactionVersion().supportsEpochBump()) {
             return;
         }
-        Map<String, Integer> last = commits.computeIfAbsent(entry.producerId(), first -> new LinkedHashMap<>(16, 1, true));
+        Map<String, Integer> last =
+                commits.computeIfAbsent(entry.producerId(), first -> new LinkedHashMap<>(16, 1, true));
         entry.topicPartitions().stream()
                 .filter(partition -> link.coversTopic(partition.topic()))
                 .forEach(partition -> last.put(partition.toString(), (int) entry.producerEpoch()));

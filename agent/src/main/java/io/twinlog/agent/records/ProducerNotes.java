@@ -1,6 +1,5 @@
 package io.twinlog.agent.records;
 
-import org.apache.kafka.common.TopicPartition;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
@@ -136,7 +136,9 @@ public final class ProducerNotes {
         if (cache.isEmpty() || cache.get().coordinatorEpoch() != partition.leaderEpoch) {
             throw new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId());
         }
-        UnifiedLog log = broker.server().replicaManager().localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));
+        UnifiedLog log = broker.server()
+                .replicaManager()
+                .localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));
         var commits = LastCommits.of(log, link.spec());
         return cache.get().metadataPerTransactionalId().values().stream()
                 .map(entry -> entry.inLock(() -> producer(entry, commits.getOrDefault(entry.producerId(), Map.of()))))
@@ -150,6 +152,11 @@ public final class ProducerNotes {
         int recordsEpoch =
                 entry.producerEpoch() - (entry.clientTransactionVersion().supportsEpochBump() ? 1 : 0);
         return new Producer(
-                entry.transactionalId(), entry.producerId(), entry.prevProducerId(), entry.producerEpoch(), committed ? recordsEpoch : -1, lastCommits);
+                entry.transactionalId(),
+                entry.producerId(),
+                entry.prevProducerId(),
+                entry.producerEpoch(),
+                committed ? recordsEpoch : -1,
+                lastCommits);
     }
 }

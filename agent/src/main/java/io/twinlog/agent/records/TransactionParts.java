@@ -4,8 +4,6 @@ import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Piece;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.store.Packet;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,10 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**

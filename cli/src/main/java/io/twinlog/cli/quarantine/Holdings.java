@@ -1,7 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.stream.LongStream;
-import org.apache.kafka.clients.producer.Producer;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.call.Operator;
@@ -19,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster's quarantine, with what is noted beside it. Each part is asked for once, when it is first needed. */
@@ -89,8 +88,11 @@ final class Holdings {
     /** What a rejoin noted of a producer, also under the ID that it had before. */
     synchronized Quarantined.@Nullable Producer producer(String name, int generation, long id) {
         if (producers.isEmpty()) {
-            notes().producers().forEach(note -> note.producers().forEach(one -> LongStream.of(one.previousId(), one.id())
-                    .forEach(either -> producers.put(List.of(note.link(), note.generation(), either), one))));
+            notes().producers()
+                    .forEach(note -> note.producers()
+                            .forEach(one -> LongStream.of(one.previousId(), one.id())
+                                    .forEach(either ->
+                                            producers.put(List.of(note.link(), note.generation(), either), one))));
         }
         return producers.get(List.<Object>of(name, generation, id));
     }

@@ -1,12 +1,10 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.producer.Producer;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the parts of transactions together across ranges, and tells which are not whole. */
 final class LostTransactions {
@@ -83,7 +82,8 @@ final class LostTransactions {
                 return;
             }
             Unit unit = units.computeIfAbsent(
-                    new Key(saved.link(), saved.generation(), batch.producerId(), batch.producerEpoch(), end.outcome()), Unit::new);
+                    new Key(saved.link(), saved.generation(), batch.producerId(), batch.producerEpoch(), end.outcome()),
+                    Unit::new);
             if (end.offset() == null && end.outcome().equals(LostRecord.COMMITTED)) {
                 noteMarker(saved, batch.producerId(), batch.producerEpoch() + 1);
             }
@@ -97,7 +97,9 @@ final class LostTransactions {
     }
 
     private void noteMarker(Saved saved, long producer, int epoch) {
-        lastMarkers.computeIfAbsent(producer, first -> new HashMap<>()).merge(RangeReplay.target(saved).toString(), epoch, Math::max);
+        lastMarkers
+                .computeIfAbsent(producer, first -> new HashMap<>())
+                .merge(RangeReplay.target(saved).toString(), epoch, Math::max);
     }
 
     /** A record may fit its topic only as compressed as it came. */
@@ -157,7 +159,8 @@ final class LostTransactions {
         return (known == null || known.id() != unit.key.producerId() ? Map.<String, Integer>of() : known.lastCommits())
                 .entrySet().stream()
                         .filter(due -> due.getValue() > epoch && seen.getOrDefault(due.getKey(), -1) <= epoch)
-                        .map(due -> "the old writer had lost the end of " + due.getKey() + ", to which its producer wrote")
+                        .map(due ->
+                                "the old writer had lost the end of " + due.getKey() + ", to which its producer wrote")
                         .findFirst();
     }
 }

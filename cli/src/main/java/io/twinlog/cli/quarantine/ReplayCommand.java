@@ -1,7 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.HashSet;
-import java.util.Locale;
 import io.twinlog.cli.ClusterCommand;
 import io.twinlog.cli.Confirmation;
 import io.twinlog.cli.PeerOptions;
@@ -17,7 +15,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -75,15 +75,20 @@ final class ReplayCommand extends ClusterCommand {
     @Nullable
     Long producerId;
 
-    @Option(names = "--transactional-id", split = ",", paramLabel = "ID", description = "Only these producers' transactions.")
+    @Option(
+            names = "--transactional-id",
+            split = ",",
+            paramLabel = "ID",
+            description = "Only these producers' transactions.")
     Set<String> transactionalIds = new HashSet<>();
 
     @Option(
             names = "--transactions",
             split = ",",
             paramLabel = "OUTCOME",
-            description = "Also the transactions that were committed, each whole or not at all. With --transactional-id also those"
-                    + " that were open, on your word that their producer had finished them, as Flink has at a checkpoint.")
+            description =
+                    "Also the transactions that were committed, each whole or not at all. With --transactional-id also those"
+                            + " that were open, on your word that their producer had finished them, as Flink has at a checkpoint.")
     List<String> transactions = new ArrayList<>();
 
     @Option(
@@ -97,15 +102,19 @@ final class ReplayCommand extends ClusterCommand {
     @Override
     protected void run(Remote cluster) {
         selection.requireChoice(all || !transactionalIds.isEmpty());
-        Set<String> allowed = transactionalIds.isEmpty() ? Set.of(LostRecord.COMMITTED) : Set.of(LostRecord.COMMITTED, LostRecord.OPEN);
+        Set<String> allowed = transactionalIds.isEmpty()
+                ? Set.of(LostRecord.COMMITTED)
+                : Set.of(LostRecord.COMMITTED, LostRecord.OPEN);
         if (!allowed.containsAll(outcomes())) {
-            throw new Refusal("--transactions takes 'committed', and with --transactional-id 'open' too; 'quarantine export' prints the records of the rest.");
+            throw new Refusal(
+                    "--transactions takes 'committed', and with --transactional-id 'open' too; 'quarantine export' prints the records of the rest.");
         }
         Holdings holder = new Holdings(cluster, options.link());
         List<Saved> ranges = selection.of(holder, output);
         for (String name : transactionalIds) {
             if (!holder.names().containsValue(name)) {
-                throw new Refusal("This cluster has noted no transactional ID '" + name + "'; 'quarantine list --by producer' lists them.");
+                throw new Refusal("This cluster has noted no transactional ID '" + name
+                        + "'; 'quarantine list --by producer' lists them.");
             }
         }
         LostTransactions survey = new LostTransactions();
@@ -114,7 +123,8 @@ final class ReplayCommand extends ClusterCommand {
             confirmation.ask("Write the chosen records of %s to the writer at %s?"
                     .formatted(Text.count(ranges.size(), "range"), writer.get(0)));
         }
-        long largest = survey.with(outcomes()).stream().mapToLong(unit -> unit.bytes)
+        long largest = survey.with(outcomes()).stream()
+                .mapToLong(unit -> unit.bytes)
                 .max()
                 .orElse(0);
         try (Remote target = options.connect(writer, writerConfig);
@@ -141,7 +151,9 @@ final class ReplayCommand extends ClusterCommand {
     private Set<String> outcomes() {
         return transactions.isEmpty() && !transactionalIds.isEmpty()
                 ? Set.of(LostRecord.COMMITTED)
-                : transactions.stream().map(word -> word.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
+                : transactions.stream()
+                        .map(word -> word.toLowerCase(Locale.ROOT))
+                        .collect(Collectors.toSet());
     }
 
     /** Any range of the same loss may hold a part of a chosen transaction. */
@@ -176,7 +188,8 @@ final class ReplayCommand extends ClusterCommand {
             Replayer replayer = new Replayer(holder, target, fates);
             replayer.replayRecords(
                     ranges,
-                    record -> transactionalIds.isEmpty() && (producerId == null || producerId.equals(record.producerId())),
+                    record -> transactionalIds.isEmpty()
+                            && (producerId == null || producerId.equals(record.producerId())),
                     new Progress(output, ranges.size()));
             if (withTransactions()) {
                 replayer.replayTransactions(whole(holder, ranges, survey, replayer.tally));

@@ -131,7 +131,13 @@ public interface Quarantined {
      * @param committedEpoch the producer epoch of its last transaction's records if that committed, or else -1
      * @param lastCommits by topic-partition, the epoch of the last commit marker due there, in transaction version 2
      */
-    record Producer(String transactionalId, long id, long previousId, int epoch, int committedEpoch, Map<String, Integer> lastCommits) {}
+    record Producer(
+            String transactionalId,
+            long id,
+            long previousId,
+            int epoch,
+            int committedEpoch,
+            Map<String, Integer> lastCommits) {}
 
     /** The producers whose lost transactions are no longer whole, since a range was purged. */
     record Purged(String link, int generation, Set<Long> producers) {}
