@@ -13,18 +13,24 @@ function say (...words) {
 }
 
 /**
+ * One partition at a time: if one broker fails a send, the library sends the other brokers' parts again under new numbers.
+ *
+ * @param {Pick<import('kafkajs').Producer, 'send'>} sender
+ * @param {string} topic
+ * @param {number} partition
  * @param {number} number
- * @param {number[]} partitions
  */
-function messages (number, partitions) {
-  return partitions.map(partition => ({ partition, value: String(number) }))
+async function send (sender, topic, partition, number) {
+  const [at] = await sender.send({ topic, messages: [{ partition, value: String(number) }] })
+  return at
 }
 
 async function produce () {
   const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1 })
   await producer.connect()
   for (let number = 0; ; number++) {
-    for (const at of await producer.send({ topic: `${name}-events`, messages: messages(number, PARTITIONS) })) {
+    for (const partition of PARTITIONS) {
+      const at = await send(producer, `${name}-events`, partition, number)
       say('sent', at.topicName, at.partition, at.baseOffset, number)
     }
     await sleep(PAUSE_MS)
@@ -52,10 +58,10 @@ async function beginOnNewProducer () {
  */
 async function fill (transaction, number) {
   try {
-    for (const half of [PARTITIONS.slice(0, 3), PARTITIONS.slice(3)]) {
-      await transaction.send({ topic: `${name}-transfers`, messages: messages(number, half) })
-      await sleep(PAUSE_MS)
+    for (const partition of PARTITIONS) {
+      await send(transaction, `${name}-transfers`, partition, number)
     }
+    await sleep(PAUSE_MS)
   } catch (failure) {
     await transaction.abort()
     return say('aborted', number, failure)
