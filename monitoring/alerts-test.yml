@@ -244,3 +244,18 @@ tests:
             exp_annotations:
               summary: A failover of link bad would lose 2m 20s of writes.
               description: "'twinlog status' lists the worst partitions first."
+
+  - name: a problem that will not end by itself
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_problem{link="bad", job="west", code="failover-withheld"}', values: 1 1}
+      - {series: 'twinlog_problem{link="ok", job="west", code="one-replica"}', values: 1 1}
+    alert_rule_test:
+      - {alertname: TwinlogNeedsDecision, eval_time: 15s}
+      - alertname: TwinlogNeedsDecision
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {link: bad, code: failover-withheld, severity: critical}
+            exp_annotations:
+              summary: "Link bad waits for an operator's decision: failover-withheld."
+              description: Run 'twinlog check' for the choices.

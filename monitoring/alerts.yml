@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "The writer of link {{ $labels.link }} is alive behind a cut line."
           description: "Repair the line. Do not fail over."
+      - alert: TwinlogNeedsDecision
+        expr: max by (link, code) (twinlog_problem{code=~"writer-ailing|writer-restored|failover-withheld|stalemate"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Link {{ $labels.link }} waits for an operator's decision: {{ $labels.code }}."
+          description: "Run 'twinlog check' for the choices."
       - alert: TwinlogLossHigh
         expr: max by (link) (twinlog_link_loss_seconds) > 10
         for: 2m
