@@ -189,6 +189,7 @@ class CausesIT {
             CommandRun check = sandbox.run(WEST, "check");
             assertThat(check.exitCode()).isOne();
             assertThat(check.json().path("problems"))
+                    .as(() -> check.stdout() + status(WEST).path("lags"))
                     .filteredOn(problem -> problem.path("code").asText().equals("partition-stalled"))
                     .singleElement()
                     .satisfies(problem -> assertThat(problem.path("text").asText())

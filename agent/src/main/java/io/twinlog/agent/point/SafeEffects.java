@@ -122,7 +122,7 @@ final class SafeEffects implements Effects {
     @Override
     public long startLimit(Link link, PartitionId partition) {
         LinkView view = broker.view();
-        if (link.phase() == Phase.REJOINING || stored(view, link).isEmpty() || losesNothing(view, link)) {
+        if (stored(view, link).isEmpty() || losesNothing(view, link)) {
             return Long.MAX_VALUE;
         }
         return heard(link)
