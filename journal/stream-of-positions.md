@@ -52,4 +52,14 @@ Only the chosen ones were built. The others were worked through on paper.
 `LossIT`: one broker a side, a line of 400 KB/s, a burst of 0.4 to 1.6 MB in one partition, plain writes, offset commits and transactions.
 The writer is isolated, and in half of the rounds frozen too. The machine was overloaded.
 
-LOSS
+| Two runs of twenty | Least | Most |
+|---|---|---|
+| `loss_ms` just before the fault | 391 | 1,503 |
+| The report's window, ms | 3,729 | 5,713 |
+| By how much it began before the first lost write, ms | 13 | 201 |
+| Acknowledged writes that were lost | 3 | 655 |
+
+No lost write lay outside either bound, and no kept commit had a lost result. In the first run that last check was nearly empty,
+since most groups' first commit was still waiting. The test now lets it cross first.
+
+The window's start is tight, and its end is not: a frozen writer might have acknowledged until its lease ended, 4 s later.
