@@ -12,6 +12,7 @@ import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.call.Caller;
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
@@ -114,6 +115,7 @@ final class SimBroker {
             case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
             default -> true;
         }));
+        broker.provide(ProducerNotes.class, TestBroker.blank(ProducerNotes.class));
         broker.provide(Effects.class, SimKafka.proxy(Effects.class, (method, all) -> Long.MAX_VALUE));
         broker.provide(
                 History.class,

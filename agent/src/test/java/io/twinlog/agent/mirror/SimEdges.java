@@ -10,6 +10,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** The clock, threads and network of the broker that is running. {@link SimLoader} leads the agent's calls here. */
 @SuppressWarnings("UnusedVariable")
@@ -66,6 +68,10 @@ public final class SimEdges {
 
     public static int protocolWith(Link link) {
         return ProtocolVersion.LATEST;
+    }
+
+    public static Map<Long, Integer> commitsToComplete(Link link, UnifiedLog log) {
+        return Map.of();
     }
 
     public static MetadataResponse metadata(Broker broker, LinkSpec link, Set<String> topics) {
