@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -106,7 +107,7 @@ class ConsumersIT {
         west = Clients.direct(sandbox, WEST);
         following = Clients.following(sandbox);
         east.admin(admin -> admin.createTopics(
-                        List.of(new NewTopic(ORDERS.topic(), 2, (short) 1), new NewTopic(JOBS.topic(), 1, (short) 1)))
+                        List.of(new NewTopic(ORDERS.topic(), 2, (short) 1), new NewTopic(JOBS.topic(), 2, (short) 1)))
                 .all());
         west.admin(admin -> admin.createTopics(List.of(new NewTopic(FOREIGN.topic(), 1, (short) 1)))
                 .all());
@@ -172,6 +173,8 @@ class ConsumersIT {
         });
         jobs.hold(true);
         east.produce(JOBS, 2000);
+        // Kafka has stored no start offset for a partition in which nothing was acknowledged.
+        east.produce(new TopicPartition(JOBS.topic(), 1), 5);
         east.reset("app-foreign", FOREIGN, 30);
         east.reset("app-stray", ORDERS, 10);
         west.awaitOffset("app-stray", ORDERS, 10);
@@ -204,9 +207,17 @@ class ConsumersIT {
         long first = jobs.read().get(0);
         jobs.hold(false);
         awaitJobs(west, first);
+        soon().until(() -> jobs.readElsewhere().size() == 5);
         long before = jobs.read().size();
-        west.produce(JOBS, 1);
-        awaitJobs(west, first);
+        // Kafka stores a start offset with the next acknowledgement.
+        soon().until(() -> {
+            west.produce(JOBS, 1);
+            var stored = west.admin(
+                            admin -> admin.listShareGroupOffsets(Map.of("app-queue", new ListShareGroupOffsetsSpec()))
+                                    .partitionsToOffsetInfo("app-queue"))
+                    .get(JOBS);
+            return stored != null && stored.startOffset() > first + 2000;
+        });
 
         switchOver(EAST);
         east.produce(JOBS, 10);
