@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster's quarantine, with what is noted beside it. Each part is asked for once, when it is first needed. */
@@ -27,6 +28,7 @@ final class Holdings {
     private Quarantined.@Nullable AllReads notes;
     private @Nullable List<Event> events;
     private @Nullable Pieces pieces;
+    private final Map<List<Object>, Quarantined.Producer> producers = new HashMap<>();
     private @Nullable Map<Long, String> names;
 
     /** @param link null for every link */
@@ -81,6 +83,18 @@ final class Holdings {
             names = found;
         }
         return names;
+    }
+
+    /** What a rejoin noted of a producer, also under the ID that it had before. */
+    synchronized Quarantined.@Nullable Producer producer(String name, int generation, long id) {
+        if (producers.isEmpty()) {
+            notes().producers()
+                    .forEach(note -> note.producers()
+                            .forEach(one -> LongStream.of(one.previousId(), one.id())
+                                    .forEach(either ->
+                                            producers.put(List.of(note.link(), note.generation(), either), one))));
+        }
+        return producers.get(List.<Object>of(name, generation, id));
     }
 
     private synchronized Pieces pieces() {
