@@ -33,6 +33,9 @@ final class Excuses {
     /** A member may take its session timeout, and a request's, to find that it has lost its partitions. */
     private static final long SESSION_US = 60 * SECOND_US;
 
+    /** A member leaves a dead region, hears of its dismissal at a heartbeat, and may have paused the partition. */
+    private static final long DISMISSAL_US = 30 * SECOND_US;
+
     /** A stretch of time, both ends included. */
     record Span(long startUs, long endUs) {
         boolean overlaps(long fromUs, long untilUs) {
@@ -109,6 +112,14 @@ final class Excuses {
                         timeline.faults().stream().map(f -> new Span(f.startUs(), f.endUs())),
                         timeline.flips().stream().filter(Flip::failover).map(f -> new Span(f.startUs(), f.endUs())))
                 .anyMatch(span -> span.overlaps(atUs - SESSION_US, atUs));
+    }
+
+    /** The last flip, if it is a failover whose dismissal a member may only now have noticed. */
+    Optional<Flip> failoverJustBefore(long atUs) {
+        return timeline.flips().stream()
+                .filter(flip -> flip.startUs() < atUs)
+                .reduce((earlier, later) -> later)
+                .filter(flip -> flip.failover() && atUs < flip.endUs() + DISMISSAL_US);
     }
 
     /** Whether a client may have waited in vain for a broker between these times. A frozen region stays in its lists. */

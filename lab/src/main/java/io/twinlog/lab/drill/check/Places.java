@@ -3,6 +3,8 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.GroupStyle;
 import io.twinlog.lab.drill.plan.Client.Role;
@@ -16,12 +18,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 
-/** P3: no flip and no fault by itself costs a running member its partitions, or its place in them. */
+/** P3: no switchover and no fault by itself costs a running member its place in a partition, and a failover does so once. */
 final class Places {
     /** A session of 45 s can end unnoticed only if commits stop for this long, since heartbeats are up to 5 s apart. */
     private static final long LAPSE_US = 30 * SECOND_US;
 
     private record Reread(Read read, long previousUs) {}
+
+    private record Dismissal(Client member, int partition, long failoverUs) {}
 
     private final Evidence evidence;
     private final Queue<Reread> rereads = new ConcurrentLinkedQueue<>();
@@ -50,9 +54,14 @@ final class Places {
     }
 
     void conclude() {
+        Set<Dismissal> used = new HashSet<>();
         for (Reread reread : rereads) {
             Read read = reread.read;
-            if (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread))) {
+            boolean dismissed = evidence.excuses()
+                    .failoverJustBefore(read.atUs())
+                    .filter(flip -> used.add(new Dismissal(read.reader(), read.partition(), flip.startUs())))
+                    .isPresent();
+            if (!dismissed && (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread)))) {
                 evidence.findings()
                         .add(
                                 Rule.MEMBERS_KEEP_PLACE,
