@@ -12,7 +12,11 @@ Three runs on 0.2.1 lost or confused acknowledged records:
 
 The writer's answer to an alignment now names the last batch that epochs say both have: offsets, producer, sequence and checksum. That costs
 no round trip. Only a mismatch starts a bisection, with one call a halving for all partitions of a broker. Compaction changes a
-checksum, so that is compared only for batches that neither side has rewritten.
+checksum, so that is compared only for batches that neither side has rewritten. The header alone then proved too little: the simulation found two
+different batches with equal bounds and no producer. So a compacted log also gives hashes of the batch's last eight records.
+
+Followers still go by epochs. After a truncation of reused epochs the leader therefore waits for its in-sync followers before it fetches, and leaves the others a note.
+The first version did not, and the simulation found a follower that kept the old records.
 
 It replaces the rule that doubted the whole last epoch when a batch straddled the copy's end. That could have dropped terabytes for one flipped bit.
 

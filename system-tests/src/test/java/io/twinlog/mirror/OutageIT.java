@@ -167,7 +167,7 @@ class OutageIT {
         west.write(large, List.of("after=1"));
         eventually()
                 .untilAsserted(() -> assertThat(west.reported("short", large)).hasSize(1));
-        assertThat(west.read(large)).as("the earlier copy, which is whole").containsExactly("a=1", "after=1");
+        assertThat(west.read(large)).as("the earlier copy, which is whole").containsExactly("a=1", "b=1", "after=1");
     }
 
     @Test

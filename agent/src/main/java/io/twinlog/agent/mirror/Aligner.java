@@ -52,6 +52,8 @@ final class Aligner {
     private final Executor repairs;
 
     private final Refills refills;
+    /** The logs that have dropped records whose epochs their source uses for others, until their followers have too. */
+    private final Set<PartitionId> reusingEpochs = ConcurrentHashMap.newKeySet();
 
     Aligner(Broker broker, LinkMirror owner, Refills refills, Executor repairs) {
         this.refills = refills;
@@ -123,7 +125,7 @@ final class Aligner {
                             copy.leader.log(),
                             cleanedBelow,
                             source.log().lineage().eras()));
-            if (plan.passesGap() && !copy.leader.followersReach(0)) {
+            if (awaitsFollowers(plan)) {
                 copy.postpone(null);
             } else {
                 (plan.changesLog() ? changes : aligned).add(plan);
@@ -167,14 +169,24 @@ final class Aligner {
         }
     }
 
-    /** A follower that misses a truncation must not bring back what it dropped. A rejoin has notes of its own. */
+    /** A follower that misses a truncation must not bring back what it dropped. A rejoin's own notes go by epochs. */
     private void noteForFollowers(Link link, List<Plan> plans) {
-        if (!isRejoin(link) && broker.protocolWith(link) >= ProtocolVersion.THIRD) {
+        if (broker.protocolWith(link) >= ProtocolVersion.THIRD) {
             Map<Leader, Absences.Past> sources = plans.stream()
-                    .filter(Plan::hasSuffix)
+                    .filter(plan -> isRejoin(link) ? plan.dropsReusedEpochs() : plan.hasSuffix())
                     .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
             broker.service(Mirror.class).absences.noteTruncated(link, sources);
         }
+    }
+
+    /** Followers go by epochs and offsets, and so notice some truncations only while their leader's log is still short. */
+    private boolean awaitsFollowers(Plan plan) {
+        Leader leader = plan.copy().leader;
+        if (leader.followersReach(0)) {
+            reusingEpochs.remove(leader.id());
+            return false;
+        }
+        return plan.passesGap() || reusingEpochs.contains(leader.id());
     }
 
     /** What the writer had deleted before the link was made is no gap. */
@@ -382,6 +394,9 @@ final class Aligner {
                 });
         if (applied) {
             refills.emptied(leader);
+            if (plan.dropsReusedEpochs()) {
+                reusingEpochs.add(leader.id());
+            }
             LOG.info(
                     "Aligned {} with the writer: its log ended at {}, now {}",
                     leader.name(),
@@ -391,7 +406,7 @@ final class Aligner {
         // The new epoch also shows this broker its own note of a refill.
         if (applied && (plan.copiesAgain() || (plan.hasSuffix() && copy.shadow == null))) {
             copy.truncated();
-        } else if (!applied || plan.dropsSuffixOnly()) {
+        } else if (!applied || plan.dropsSuffixOnly() || plan.dropsReusedEpochs()) {
             copy.postpone(null);
         }
     }

@@ -1,5 +1,9 @@
 package io.twinlog.agent.mirror;
 
+import org.apache.kafka.common.record.internal.Record;
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Map;
 import io.twinlog.core.mirror.BatchId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,19 +23,23 @@ final class BatchHeaders {
     /** The batch that a copy has, the one that it needs, and the one that vouches for that. */
     private static final int BATCHES = 3;
 
+    private static final int HASHED_RECORDS = 8;
+
     private final long from;
+    private final boolean compacted;
     private final List<RecordBatch> batches = new ArrayList<>();
     private boolean damaged;
 
-    private BatchHeaders(long from) {
+    private BatchHeaders(long from, boolean compacted) {
         this.from = from;
+        this.compacted = compacted;
     }
 
     /** Reads from the batch that holds an offset, or else the next one. */
     static BatchHeaders from(UnifiedLog log, long offset) {
         // An append shows in the segment before it does in the log's end.
         synchronized (Internals.lock(log)) {
-            BatchHeaders headers = new BatchHeaders(Math.max(offset, log.logStartOffset()));
+            BatchHeaders headers = new BatchHeaders(Math.max(offset, log.logStartOffset()), log.config().compact);
             try {
                 for (LogSegment segment : log.logSegments(headers.from, Long.MAX_VALUE)) {
                     if (!headers.read(segment, log)) {
@@ -95,7 +103,21 @@ final class BatchHeaders {
                 batch.lastOffset(),
                 batch.producerId(),
                 batch.baseSequence(),
-                rewritten ? BatchId.REWRITTEN : batch.checksum());
+                rewritten ? BatchId.REWRITTEN : batch.checksum(),
+                compacted ? lastRecords(batch) : Map.of());
         return id.holds(offset) ? id : null;
+    }
+
+    private static Map<Long, Integer> lastRecords(RecordBatch batch) {
+        TreeMap<Long, Integer> hashes = new TreeMap<>();
+        if (batch.isValid()) {
+            for (Record record : batch) {
+                hashes.put(record.offset(), Objects.hash(record.timestamp(), record.key(), record.value()));
+                if (hashes.size() > HASHED_RECORDS) {
+                    hashes.pollFirstEntry();
+                }
+            }
+        }
+        return hashes;
     }
 }

@@ -27,7 +27,21 @@ record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage
         return alignment.restart() == Restart.GAP && hasSuffix();
     }
 
+    /** Whether the source has, or may yet write, other records in the epochs of the suffix, as after a restore. */
+    boolean dropsReusedEpochs() {
+        return hasSuffix() && (lastEpoch() >= route.sourceEpoch() || source.log().conflict() <= alignment.keepBelow());
+    }
+
+    private int lastEpoch() {
+        return own.position(own.end()).leaderEpoch();
+    }
+
+    /** What a follower that misses this truncation may keep. */
     Absences.Past sourcesPast() {
+        if (dropsReusedEpochs()) {
+            Lineage kept = new Lineage(own.start(), alignment.keepBelow(), own.eras());
+            return new Absences.Past(copy.leader.id(), kept, lastEpoch() + 1);
+        }
         return new Absences.Past(copy.leader.id(), source.log().lineage(), route.sourceEpoch());
     }
 

@@ -78,9 +78,7 @@ final class Truncations {
             return;
         }
         // A truncation leaves the active segment empty.
-        if (!Logs.isInSync(broker, name)
-                || log.activeSegment().size() == 0
-                || log.firstUnstableOffset().isPresent()) {
+        if (!Logs.isInSync(broker, name) || log.activeSegment().size() == 0) {
             Partition partition = replicas.getPartitionOrException(name);
             partition.truncateFullyAndStartAt(end, false, Optional.empty());
             Moves.restart(replicas, partition);

@@ -63,7 +63,11 @@ final class SimFetcher {
     }
 
     void fetch() {
-        if (leader.up) {
+        // Kafka's own followers give up on a new leader whose high watermark is still below a start inside a batch.
+        boolean unsettled = leader.up
+                && leader.log().highWatermark() < leader.log().logStartOffset()
+                && !follower.cluster.isInSync(follower);
+        if (leader.up && !unsettled) {
             thread.doWork();
             SimPromises.require(
                     "followers-go-on",

@@ -153,6 +153,8 @@ final class SimKafka {
                 new ConcurrentHashMap<>(),
                 any -> false);
         log.assignTopicId(TestBroker.TOPIC_ID);
+        // What recovery leaves to the background is done long before a broker serves.
+        flush();
         return replicas.createPartition(PARTITION);
     }
 

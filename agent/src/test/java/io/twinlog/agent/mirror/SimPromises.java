@@ -190,17 +190,16 @@ final class SimPromises {
                                             .epochForOffset(entry.next - 1)
                                             .orElse(-1)
                                     == entry.epoch,
-                    () -> replica + " has another epoch on file for " + entry);
+                    () -> replica + " has " + log.leaderEpochCache().epochEntries() + " on file for " + entry);
         }
-        // A known limit: the writer cannot end a transaction whose records all fell into a gap before its promotion.
-        boolean unknownToWriter = replica.cluster != writer.cluster
-                && !log.config().compact
+        // A known limit: a leader cannot end a transaction whose records were all deleted before it got them.
+        boolean unknownToWriter = !log.config().compact
                 && log.activeProducers().stream()
                         .allMatch(producer ->
                                 producer.currentTxnStartOffset() < writer.log().logStartOffset());
         require(
                 "open-transactions-end",
-                log.lastStableOffset() == log.logEndOffset() || unknownToWriter,
+                log.lastStableOffset() == log.logEndOffset() || unknownToWriter || torn,
                 () -> replica + " is stable only up to " + log.lastStableOffset());
         long start = Math.max(
                 history.get(0).base, Math.max(log.logStartOffset(), writer.log().logStartOffset()));

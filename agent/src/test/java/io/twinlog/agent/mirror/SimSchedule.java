@@ -159,7 +159,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case ACCEPT_RESTORE -> world.acceptRestore();
             case WAIT_HOURS -> waitHours();
             case BACK_UP -> backup = world.isFlipping() || world.writerWasRestored ? backup : world.writer.backup();
-            case RESTORE -> restore();
+            case RESTORE -> restore(random);
             case FLIP_BIT -> flipBit(random);
             case BURST -> burst(random);
             case SETTLE_AND_COMPACT -> settleAndCompact(random);
@@ -299,6 +299,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     private void clean(SimBroker broker, RandomGenerator random) {
+        // What a restored writer has compacted or deleted before its standby looks cannot be compared.
+        if (world.writerWasRestored && broker.cluster == world.writer) {
+            return;
+        }
         List<SimLedger.Entry> before = world.promises.ledger.read(broker.log());
         broker.run(() -> {
             if (world.topic.compact) {
@@ -368,7 +372,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     /** Only to a backup that is older than the standby's stamp. A later one counts as a loss of power. */
-    private void restore() {
+    private void restore(RandomGenerator random) {
         if (backup == null
                 || world.isFlipping()
                 || backup.link().generation() != world.writer.link().generation()) {
@@ -383,6 +387,13 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         world.standby.leader().feed();
         world.promises.writerRestored();
         world.writerWasRestored = true;
+        // Its clients come back first, and write under epochs that the standby may hold too.
+        if (random.nextBoolean()) {
+            world.startAll();
+            burst(random);
+            burst(random);
+            rounds(3);
+        }
     }
 
     /** In the offset, length or epoch of a batch that is yet to be mirrored. The bit comes back, as by an election. */

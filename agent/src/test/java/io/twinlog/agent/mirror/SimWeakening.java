@@ -5,6 +5,7 @@ import java.util.Set;
 /** A past fix, taken out to show that the simulation would have found its fault. */
 enum SimWeakening {
     NONE(),
+    FOLLOWER_KEEPS_A_REUSED_EPOCH("Plan.dropsReusedEpochs"),
     PARTIAL_COPY_REPLACES_A_WHOLE_ONE("Aligner.replacesWholeCopy"),
     EPOCHS_STAY_CUT_OFF("EpochCheckpoints.recoverEarliest"),
     FOLLOWER_HIDES_ANOTHER_HISTORY("Truncations.dropBelowLeadersStart"),

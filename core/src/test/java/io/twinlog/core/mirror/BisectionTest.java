@@ -2,6 +2,7 @@ package io.twinlog.core.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -29,18 +30,19 @@ class BisectionTest {
     }
 
     @Test
-    void aBatchThatCompactionRewroteIsKnownByItsHeader() {
-        BatchId whole = new BatchId(5, 9, 7, 20, 1234);
+    void aBatchThatCompactionRewroteIsKnownByItsHeaderAndWhatIsLeft() {
+        BatchId whole = new BatchId(5, 9, 7, 20, 1234, Map.of(8L, 1, 9L, 2));
 
-        assertThat(whole.matches(new BatchId(5, 9, 7, 20, BatchId.REWRITTEN))).isTrue();
-        assertThat(whole.matches(new BatchId(5, 9, 8, 20, BatchId.REWRITTEN))).isFalse();
-        assertThat(whole.matches(new BatchId(5, 9, 7, 20, 4321))).isFalse();
+        assertThat(whole.matches(new BatchId(5, 9, 7, 20, BatchId.REWRITTEN, Map.of(9L, 2)))).isTrue();
+        assertThat(whole.matches(new BatchId(5, 9, 8, 20, BatchId.REWRITTEN, Map.of(9L, 2)))).isFalse();
+        assertThat(whole.matches(new BatchId(5, 9, 7, 20, BatchId.REWRITTEN, Map.of(9L, 3)))).isFalse();
+        assertThat(whole.matches(new BatchId(5, 9, 7, 20, 4321, Map.of()))).isFalse();
     }
 
     private static List<BatchId> extended(List<BatchId> log, int batches, long checksum, Random random) {
         List<BatchId> longer = new ArrayList<>(log);
         for (int i = 0; i < batches; i++) {
-            longer.add(new BatchId(end(longer), end(longer) + random.nextInt(5), -1, -1, checksum));
+            longer.add(new BatchId(end(longer), end(longer) + random.nextInt(5), -1, -1, checksum, Map.of()));
         }
         return longer;
     }
