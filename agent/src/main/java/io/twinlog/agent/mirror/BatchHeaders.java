@@ -1,15 +1,15 @@
 package io.twinlog.agent.mirror;
 
-import org.apache.kafka.common.record.internal.Record;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Map;
 import io.twinlog.core.mirror.BatchId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;

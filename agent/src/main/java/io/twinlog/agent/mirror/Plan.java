@@ -29,7 +29,8 @@ record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage
 
     /** Whether the source has, or may yet write, other records in the epochs of the suffix, as after a restore. */
     boolean dropsReusedEpochs() {
-        return hasSuffix() && (lastEpoch() >= route.sourceEpoch() || source.log().conflict() <= alignment.keepBelow());
+        return hasSuffix()
+                && (lastEpoch() >= route.sourceEpoch() || source.log().conflict() <= alignment.keepBelow());
     }
 
     private int lastEpoch() {

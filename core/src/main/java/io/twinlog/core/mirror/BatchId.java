@@ -8,7 +8,13 @@ import java.util.Map;
  * @param checksum {@link #REWRITTEN} if compaction may have changed it; the other fields survive that
  * @param lastRecords of a compacted log, a hash of each of the batch's last few records, by offset
  */
-public record BatchId(long baseOffset, long lastOffset, long producerId, int baseSequence, long checksum, Map<Long, Integer> lastRecords) {
+public record BatchId(
+        long baseOffset,
+        long lastOffset,
+        long producerId,
+        int baseSequence,
+        long checksum,
+        Map<Long, Integer> lastRecords) {
     public static final long REWRITTEN = -1;
 
     public boolean holds(long offset) {
@@ -22,6 +28,7 @@ public record BatchId(long baseOffset, long lastOffset, long producerId, int bas
                 && baseSequence == other.baseSequence
                 && (checksum == other.checksum || checksum == REWRITTEN || other.checksum == REWRITTEN)
                 && lastRecords.entrySet().stream()
-                        .allMatch(record -> record.getValue().equals(other.lastRecords.getOrDefault(record.getKey(), record.getValue())));
+                        .allMatch(record -> record.getValue()
+                                .equals(other.lastRecords.getOrDefault(record.getKey(), record.getValue())));
     }
 }

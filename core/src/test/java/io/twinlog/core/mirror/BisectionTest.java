@@ -2,9 +2,9 @@ package io.twinlog.core.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -33,9 +33,12 @@ class BisectionTest {
     void aBatchThatCompactionRewroteIsKnownByItsHeaderAndWhatIsLeft() {
         BatchId whole = new BatchId(5, 9, 7, 20, 1234, Map.of(8L, 1, 9L, 2));
 
-        assertThat(whole.matches(new BatchId(5, 9, 7, 20, BatchId.REWRITTEN, Map.of(9L, 2)))).isTrue();
-        assertThat(whole.matches(new BatchId(5, 9, 8, 20, BatchId.REWRITTEN, Map.of(9L, 2)))).isFalse();
-        assertThat(whole.matches(new BatchId(5, 9, 7, 20, BatchId.REWRITTEN, Map.of(9L, 3)))).isFalse();
+        assertThat(whole.matches(new BatchId(5, 9, 7, 20, BatchId.REWRITTEN, Map.of(9L, 2))))
+                .isTrue();
+        assertThat(whole.matches(new BatchId(5, 9, 8, 20, BatchId.REWRITTEN, Map.of(9L, 2))))
+                .isFalse();
+        assertThat(whole.matches(new BatchId(5, 9, 7, 20, BatchId.REWRITTEN, Map.of(9L, 3))))
+                .isFalse();
         assertThat(whole.matches(new BatchId(5, 9, 7, 20, 4321, Map.of()))).isFalse();
     }
 
