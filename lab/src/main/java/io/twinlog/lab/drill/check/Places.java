@@ -3,17 +3,17 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.check.PartitionHistory.describe;
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.GroupStyle;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.record.Event.Read;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -61,7 +61,8 @@ final class Places {
                     .failoverJustBefore(read.atUs())
                     .filter(flip -> used.add(new Dismissal(read.reader(), read.partition(), flip.startUs())))
                     .isPresent();
-            if (!dismissed && (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread)))) {
+            if (!dismissed
+                    && (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread)))) {
                 evidence.findings()
                         .add(
                                 Rule.MEMBERS_KEEP_PLACE,

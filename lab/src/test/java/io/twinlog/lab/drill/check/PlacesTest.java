@@ -3,9 +3,9 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.check.Story.PLAIN;
 import static io.twinlog.lab.drill.check.Story.us;
 
-import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Timeline.Fault;
@@ -46,13 +46,15 @@ class PlacesTest {
 
     @Test
     void aFailoverSendsAMemberBackOnceAndASwitchoverNever() throws IOException {
-        story.events.add(new Read(PLAIN, INCREMENTAL, 4, 100, story.stored(PLAIN, 4).id(), 0, 0, us(50)));
+        story.events.add(
+                new Read(PLAIN, INCREMENTAL, 4, 100, story.stored(PLAIN, 4).id(), 0, 0, us(50)));
         IntStream.range(0, 100).forEach(s -> story.events.add(new Committed(PLAIN, INCREMENTAL, 0, us(s), us(s))));
         story.assertPasses();
         story.step = Step.SWITCHOVER;
         story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-1");
         story.step = Step.FAILOVER;
-        story.events.add(new Read(PLAIN, INCREMENTAL, 4, 100, story.stored(PLAIN, 4).id(), 0, 0, us(51)));
+        story.events.add(
+                new Read(PLAIN, INCREMENTAL, 4, 100, story.stored(PLAIN, 4).id(), 0, 0, us(51)));
         story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-1");
     }
 
