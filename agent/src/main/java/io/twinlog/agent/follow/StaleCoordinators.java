@@ -1,7 +1,7 @@
 package io.twinlog.agent.follow;
 
-import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Route;
@@ -39,7 +39,9 @@ final class StaleCoordinators {
         boolean mayBeStale = route == Route.PEER
                 || (route == Route.HERE && broker.view().cuts(link).isPresent());
         // Another library may dial anew for each look-up, and would then never get past the first.
-        if (!mayBeStale || !SequenceGaps.isLibrdkafka(request.context()) || !mayShareIds(peer.brokers(Directions.listener(request)))) {
+        if (!mayBeStale
+                || !SequenceGaps.isLibrdkafka(request.context())
+                || !mayShareIds(peer.brokers(Directions.listener(request)))) {
             return answer;
         }
         FindCoordinatorRequestData asked =

@@ -1,9 +1,9 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.producers.Handover;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.producers.Handover;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;

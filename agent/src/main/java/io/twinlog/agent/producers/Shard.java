@@ -93,7 +93,8 @@ final class Shard {
                 .get(index);
         if (cache.isEmpty()
                 || !Objects.equals(led(broker).get(index), cache.get().coordinatorEpoch())) {
-            throw new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId() + "; if that lasts, see its log, or restart it");
+            throw new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId()
+                    + "; if that lasts, see its log, or restart it");
         }
         return new Shard(broker, index, cache.get());
     }

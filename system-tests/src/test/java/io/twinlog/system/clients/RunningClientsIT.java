@@ -182,7 +182,9 @@ class RunningClientsIT {
         assertThat(partitions).hasSize(JavaApplication.PARTITIONS).containsOnly(visible);
         assertThat(visible).isSorted().doesNotHaveDuplicates();
         assertThat(application.lines("aborted", "unknown")).isNotEmpty();
-        assertThat(application.lines("unknown")).filteredOn(this::followsTheFailover).hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
+        assertThat(application.lines("unknown"))
+                .filteredOn(this::followsTheFailover)
+                .hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
         assertThat(application.lines("aborted")).noneMatch(line -> visible.contains(number(line)));
         assertThat(application.lines("committed"))
                 .filteredOn(line -> number(line) <= last && !visible.contains(number(line)))
