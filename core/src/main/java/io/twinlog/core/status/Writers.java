@@ -138,6 +138,6 @@ public final class Writers {
     }
 
     private static String seconds(long ms) {
-        return String.format(Locale.ROOT, "%.1f s", Math.ceil(ms / 100.0) / 10);
+        return String.format(Locale.ROOT, "%.1f s", ms / 1000.0);
     }
 }
