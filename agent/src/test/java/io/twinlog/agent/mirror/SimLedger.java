@@ -1,5 +1,10 @@
 package io.twinlog.agent.mirror;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +24,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * replica must hold, whatever has been compacted or truncated. It uses none of mirroring's code.
  */
 final class SimLedger {
-    private final Map<Long, Entry> byTimestamp = new HashMap<>();
+    private final Map<Long, Entry> byTimestamp = new TreeMap<>();
 
     /** A batch as it was written. Two are equal only if they are the same. */
     static final class Entry {
@@ -61,10 +66,10 @@ final class SimLedger {
             ByteBuffer bytes = ByteBuffer.allocate(segment.size());
             try {
                 segment.log().readInto(bytes, 0);
-            } catch (java.io.IOException e) {
-                throw new java.io.UncheckedIOException(e);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-            org.apache.kafka.common.record.internal.MemoryRecords.readableRecords(bytes)
+            MemoryRecords.readableRecords(bytes)
                     .batches()
                     .forEach(batches::add);
         }
@@ -86,9 +91,27 @@ final class SimLedger {
         List<Entry> entries = new ArrayList<>();
         for (RecordBatch batch : batches(log)) {
             Entry before = entries.isEmpty() ? null : entries.get(entries.size() - 1);
-            entries.add(byTimestamp.computeIfAbsent(batch.maxTimestamp(), first -> new Entry(batch, before)));
+            Entry entry = byTimestamp.get(batch.maxTimestamp());
+            if (entry == null) {
+                entry = new Entry(batch, lastBelow(log, batch.baseOffset(), before));
+                byTimestamp.put(batch.maxTimestamp(), entry);
+            }
+            entries.add(entry);
         }
         return entries;
+    }
+
+    /** A truncation can leave a log ending in tombstones that have expired. */
+    private Entry lastBelow(UnifiedLog log, long end, Entry lastHeld) {
+        if (lastHeld == null || lastHeld.next == end) {
+            return lastHeld;
+        }
+        int epoch = log.leaderEpochCache().epochForOffset(end - 1).orElse(-1);
+        return byTimestamp.values().stream()
+                .filter(entry -> entry.next == end && entry.epoch == epoch)
+                .filter(entry -> Stream.iterate(entry, Objects::nonNull, later -> later.before).anyMatch(lastHeld::equals))
+                .findFirst()
+                .orElse(lastHeld);
     }
 
     List<Entry> all() {
@@ -99,7 +122,8 @@ final class SimLedger {
     List<Entry> history(UnifiedLog log) {
         List<Entry> held = read(log);
         List<Entry> history = new ArrayList<>();
-        for (Entry entry = held.isEmpty() ? null : held.get(held.size() - 1); entry != null; entry = entry.before) {
+        Entry last = held.isEmpty() ? null : lastBelow(log, log.logEndOffset(), held.get(held.size() - 1));
+        for (Entry entry = last; entry != null; entry = entry.before) {
             history.add(entry);
         }
         Collections.reverse(history);

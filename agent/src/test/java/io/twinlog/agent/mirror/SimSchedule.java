@@ -300,7 +300,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
 
     private void clean(SimBroker broker, RandomGenerator random) {
         // What a restored writer has compacted or deleted before its standby looks cannot be compared.
-        if (world.writerWasRestored && broker.cluster == world.writer) {
+        if (world.awaitsComparison && broker.cluster == world.writer) {
             return;
         }
         List<SimLedger.Entry> before = world.promises.ledger.read(broker.log());
@@ -387,6 +387,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         world.standby.leader().feed();
         world.promises.writerRestored();
         world.writerWasRestored = true;
+        world.awaitsComparison = true;
         // Its clients come back first, and write under epochs that the standby may hold too.
         if (random.nextBoolean()) {
             world.startAll();

@@ -40,6 +40,8 @@ final class SimWorld {
     int answerBytes = Integer.MAX_VALUE;
     /** Until the operator has chosen a copy. */
     boolean writerWasRestored;
+    /** Until the standby has aligned with a restored writer, or replaced it and seen it rejoin. */
+    boolean awaitsComparison;
 
     SimWorld(List<SimKafka> kafkas, boolean compacted, boolean segmentsLookOld) {
         // The standby judges a segment's age by its file, which has the real time.
@@ -157,6 +159,7 @@ final class SimWorld {
                 promises.checkReplaced(leader, before, cut(leader, true) != null);
             }
         }
+        awaitsComparison &= leader.copy().map(Copy::tap).filter(Tap::isLive).isEmpty();
         leader.feed();
     }
 
