@@ -1,20 +1,20 @@
 package io.twinlog.agent.mirror;
 
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.io.UncheckedIOException;
 import java.io.IOException;
-import java.util.stream.Stream;
-import java.util.Objects;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -69,9 +69,7 @@ final class SimLedger {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            MemoryRecords.readableRecords(bytes)
-                    .batches()
-                    .forEach(batches::add);
+            MemoryRecords.readableRecords(bytes).batches().forEach(batches::add);
         }
         batches.removeIf(batch -> batch.nextOffset() <= log.logStartOffset());
         return batches;
@@ -109,7 +107,8 @@ final class SimLedger {
         int epoch = log.leaderEpochCache().epochForOffset(end - 1).orElse(-1);
         return byTimestamp.values().stream()
                 .filter(entry -> entry.next == end && entry.epoch == epoch)
-                .filter(entry -> Stream.iterate(entry, Objects::nonNull, later -> later.before).anyMatch(lastHeld::equals))
+                .filter(entry -> Stream.iterate(entry, Objects::nonNull, later -> later.before)
+                        .anyMatch(lastHeld::equals))
                 .findFirst()
                 .orElse(lastHeld);
     }
