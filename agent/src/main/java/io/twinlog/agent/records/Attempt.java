@@ -82,7 +82,7 @@ final class Attempt {
 
     /** A read is larger than a piece only if its one batch is. That is stored a piece at a time, and never held whole. */
     private void copyLarge(UnifiedLog log, FileRecords file, long end) throws IOException {
-        RecordBatch batch = file.batchIterator().next();
+        RecordBatch batch = file.batches().iterator().next();
         int size = batch.baseOffset() < end ? batch.sizeInBytes() : 0;
         long count = size > 0 ? count(batch) : 0;
         long after = batch.nextOffset();
