@@ -86,6 +86,12 @@ class LargeCutIT {
                     .untilAsserted(() -> assertThat(west.quarantined(wide)).containsExactly("2-" + (written[0] + 3)));
             failover.join();
             assertThat(west.broker(follower).output()).content().contains("Stored the held range");
+            assertExported(sandbox, written[0]);
+            eventually().until(() -> bytes(Path.of(west.broker(follower).logDir()), "twinlog-held") == 0);
+        }
+    }
+
+    private static void assertExported(Sandbox sandbox, int written) throws IOException {
             List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide")
                     .stdout()
                     .lines()
@@ -93,15 +99,13 @@ class LargeCutIT {
             JsonNode records = Json.TEXT.readTree("[" + String.join(",", exported) + "]");
             assertThat(records.findValuesAsText("key").stream().map(LargeCutIT::decoded))
                     .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1)
-                            .limit(written[0])
+                            .limit(written)
                             .map(String::valueOf)
                             .toList());
             assertThat(records.findValuesAsText("value").stream()
                             .map(LargeCutIT::decoded)
                             .allMatch(PADDING::equals))
                     .isTrue();
-            eventually().until(() -> bytes(Path.of(west.broker(follower).logDir()), "twinlog-held") == 0);
-        }
     }
 
     private static String decoded(String base64) {
