@@ -92,20 +92,20 @@ class LargeCutIT {
     }
 
     private static void assertExported(Sandbox sandbox, int written) throws IOException {
-            List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide")
-                    .stdout()
-                    .lines()
-                    .toList();
-            JsonNode records = Json.TEXT.readTree("[" + String.join(",", exported) + "]");
-            assertThat(records.findValuesAsText("key").stream().map(LargeCutIT::decoded))
-                    .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1)
-                            .limit(written)
-                            .map(String::valueOf)
-                            .toList());
-            assertThat(records.findValuesAsText("value").stream()
-                            .map(LargeCutIT::decoded)
-                            .allMatch(PADDING::equals))
-                    .isTrue();
+        List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide")
+                .stdout()
+                .lines()
+                .toList();
+        JsonNode records = Json.TEXT.readTree("[" + String.join(",", exported) + "]");
+        assertThat(records.findValuesAsText("key").stream().map(LargeCutIT::decoded))
+                .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1)
+                        .limit(written)
+                        .map(String::valueOf)
+                        .toList());
+        assertThat(records.findValuesAsText("value").stream()
+                        .map(LargeCutIT::decoded)
+                        .allMatch(PADDING::equals))
+                .isTrue();
     }
 
     private static String decoded(String base64) {
