@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -98,14 +101,20 @@ final class Elections {
         }
     }
 
-    /** 0 without a cut that aborts. The epochs alone would not do: retention moves their start past transactions that are live. */
+    /** Below where open transactions must be aborted. The epochs alone would not do: retention moves their start past live ones. */
     private long oldGenerationEnd(Link link, UnifiedLog log) {
-        return broker.view()
-                .cuts(link)
-                .filter(cuts -> !cuts.keepsTransactions())
-                .map(cuts -> cuts.positions().get(LinkView.id(log)))
-                .map(cut -> Math.min(cut.offset(), Logs.lineage(log).startOfBand(link.generation())))
-                .orElse(0L);
+        Cuts cuts = broker.view().cuts(link).orElse(null);
+        Position cut = cuts == null ? null : cuts.positions().get(LinkView.id(log));
+        if (cuts == null || cut == null) {
+            return 0;
+        }
+        Lineage lineage = Logs.lineage(log);
+        long end = Math.min(cut.offset(), lineage.startOfBand(link.generation()));
+        if (!cuts.keepsTransactions()) {
+            return end;
+        }
+        // A switchover aborts nothing, but a replica that missed it may have missed the failover before it too.
+        return end < cut.offset() ? lineage.startOfBand(link.generation() - 1) : 0;
     }
 
     void end(Partition partition) {
