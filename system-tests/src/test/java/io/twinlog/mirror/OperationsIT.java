@@ -72,7 +72,7 @@ class OperationsIT {
         east.twinlog("link", "alter", "--exclude-topics", "none");
         sandbox.awaitPromotable(Sandbox.WEST);
         begin(east, List.of(idle), "open=2");
-        west.twinlog("switchover");
+        west.twinlog("switchover", "--abort-open-transactions");
         west.write(idle, List.of("after=1"));
         assertThat(west.read(idle)).containsExactly("after=1");
         assertThat(west.read(busy)).containsExactly("open=1");
@@ -89,7 +89,7 @@ class OperationsIT {
         List.of(east, west).forEach(site -> moveToOtherDisks(site, moved));
         moved.forEach(partition -> west.write(partition, List.of("kept=2")));
         sandbox.awaitPromotable(Sandbox.EAST);
-        east.twinlog("switchover");
+        east.twinlog("switchover", "--abort-open-transactions");
 
         moved.forEach(partition -> east.write(partition, List.of("after=1")));
         assertBothHold(moved, List.of("kept=1", "kept=2", "after=1"));
@@ -171,8 +171,8 @@ class OperationsIT {
         List<TopicPartition> rolled = create(east, "rolled", 3);
         List<String> written = new ArrayList<>();
         Set<String> lost = Set.copyOf(exported(west));
-        // One record of the first case, and eight of the fourth.
-        assertThat(lost).hasSize(9);
+        // One record of the first case, and nine of the fourth with the one that its lost commit had written before the cut.
+        assertThat(lost).hasSize(10);
 
         for (int index = 0; index < 3; index++) {
             List<String> brokers = List.of("east/" + (101 + index), "west/" + (202 + index));

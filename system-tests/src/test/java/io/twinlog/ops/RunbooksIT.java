@@ -158,6 +158,7 @@ class RunbooksIT {
                 else cp -R "$BUILT"/twinlog/. 'a release'; fi
                 mkdir bin && ln -s '../a release/bin/twinlog' bin/twinlog
                 """);
+        environment.put("XDG_CACHE_HOME", dir.resolve("cache").toString());
         environment.put("PATH", dir.resolve("bin") + ":" + System.getenv("PATH"));
     }
 

@@ -94,7 +94,10 @@ class SecurityIT {
             "NoteReplay",
             "NoteReplayRun",
             "PreviewAlter",
-            "NameClusters");
+            "NameClusters",
+"ReplaceStandby",
+"OpenCluster",
+"SetFailoverPolicy");
 
     private static Sandbox sandbox;
     private static Security security;
