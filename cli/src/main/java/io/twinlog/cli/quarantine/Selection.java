@@ -50,7 +50,7 @@ final class Selection {
             output.progress("No such range is in this cluster's quarantine"
                     + (holdings.events().stream().anyMatch(event -> event.kind().equals("purge"))
                             ? "; 'twinlog history' shows what was purged."
-                            : "."));
+                            : "; 'twinlog lost' looks at both clusters."));
         }
         return chosen;
     }

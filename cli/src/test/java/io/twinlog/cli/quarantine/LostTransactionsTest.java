@@ -1,0 +1,86 @@
+package io.twinlog.cli.quarantine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.io.ByteArrayOutputStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import java.util.stream.Stream;
+import io.twinlog.core.report.Suffix;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import org.apache.kafka.common.utils.Utils;
+import io.twinlog.core.call.Quarantined.Saved;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LostTransactionsTest {
+    private static final long PRODUCER = 7;
+    private static final long CUT = 10;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 11, 12, 13, 70, 10_000})
+    void aRangeReadsTheSameWhereverItsPiecesEnd(int pieceBytes) {
+        List<String> read = new ArrayList<>();
+
+        range("a", pieceBytes, data(4, 0), commit(10, 1), data(11, 1), abort(12, 2), data(13, 2))
+                .forEach(record -> read.add(record.offset() + " " + record.transaction() + " " + record.beforeCut()));
+
+        assertThat(read).containsExactly("4 committed true", "11 aborted false", "13 open false");
+    }
+
+    @Test
+    void theOlderProtocolsTransactionsGoTogetherAndTheNewersApart() {
+        assertThat(committed(
+                        range("a", 100, data(4, 0), commit(10, 0), data(11, 0), commit(12, 0), data(13, 0)),
+                        range("b", 100, data(10, 0), abort(11, 0), data(12, 0), commit(13, 0))))
+                .containsExactly(Map.of("a", 2L, "b", 1L));
+        assertThat(committed(
+                        range("a", 100, data(4, 0), commit(10, 1), data(11, 1), commit(12, 2)),
+                        range("b", 100, data(10, 1), commit(11, 2))))
+                .containsExactly(Map.of("a", 1L), Map.of("a", 1L, "b", 1L));
+    }
+
+    private static List<Map<String, Long>> committed(RangeReader... ranges) {
+        LostTransactions survey = new LostTransactions();
+        Stream.of(ranges).forEach(survey::read);
+        return survey.with(Set.of(LostRecord.COMMITTED)).stream().map(unit -> unit.records).toList();
+    }
+
+    private static RangeReader range(String topic, int pieceBytes, MemoryRecords... batches) {
+        ByteArrayOutputStream all = new ByteArrayOutputStream();
+        Stream.of(batches).forEach(batch -> all.writeBytes(Utils.toArray(batch.buffer())));
+        byte[] bytes = all.toByteArray();
+        List<Long> starts = LongStream.iterate(0, at -> at < bytes.length, at -> at + pieceBytes).boxed().toList();
+        Saved saved = new Saved(topic, "main", 2, 0, new UUID(1, 1), new Suffix(topic, 0, CUT, 14), 0, bytes.length, 0, starts, null, null);
+        return new RangeReader(
+                saved, at -> Arrays.copyOfRange(bytes, (int) at, (int) Math.min(bytes.length, at + pieceBytes)), Map.of());
+    }
+
+    private static MemoryRecords data(long offset, int epoch) {
+        return MemoryRecords.withTransactionalRecords(
+                offset, Compression.NONE, PRODUCER, (short) epoch, 0, 0, new SimpleRecord("v".getBytes(UTF_8)));
+    }
+
+    private static MemoryRecords commit(long offset, int epoch) {
+        return marker(offset, epoch, ControlRecordType.COMMIT);
+    }
+
+    private static MemoryRecords abort(long offset, int epoch) {
+        return marker(offset, epoch, ControlRecordType.ABORT);
+    }
+
+    private static MemoryRecords marker(long offset, int epoch, ControlRecordType type) {
+        return MemoryRecords.withEndTransactionMarker(offset, 0, 0, PRODUCER, (short) epoch, new EndTransactionMarker(type, 0));
+    }
+}
