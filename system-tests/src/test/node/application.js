@@ -13,52 +13,74 @@ function say (...words) {
 }
 
 /**
+ * One partition at a time: if one broker fails a send, the library sends the other brokers' parts again under new numbers.
+ *
+ * @param {Pick<import('kafkajs').Producer, 'send'>} sender
+ * @param {string} topic
+ * @param {number} partition
  * @param {number} number
- * @param {number[]} partitions
  */
-function messages (number, partitions) {
-  return partitions.map(partition => ({ partition, value: String(number) }))
+async function send (sender, topic, partition, number) {
+  const [at] = await sender.send({ topic, messages: [{ partition, value: String(number) }] })
+  return at
 }
 
 async function produce () {
   const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1 })
   await producer.connect()
   for (let number = 0; ; number++) {
-    for (const at of await producer.send({ topic: `${name}-events`, messages: messages(number, PARTITIONS) })) {
+    for (const partition of PARTITIONS) {
+      const at = await send(producer, `${name}-events`, partition, number)
       say('sent', at.topicName, at.partition, at.baseOffset, number)
     }
     await sleep(PAUSE_MS)
   }
 }
 
-async function transactor () {
-  const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, transactionalId: name })
-  await producer.connect()
-  return producer
+/** @returns {Promise<[import('kafkajs').Producer, import('kafkajs').Transaction]>} */
+async function beginOnNewProducer () {
+  for (;;) {
+    const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, transactionalId: name })
+    try {
+      await producer.connect()
+      return [producer, await producer.transaction()]
+    } catch (failure) {
+      say('retrying', failure)
+      await producer.disconnect()
+      await sleep(PAUSE_MS)
+    }
+  }
+}
+
+/**
+ * @param {import('kafkajs').Transaction} transaction
+ * @param {number} number
+ */
+async function fill (transaction, number) {
+  try {
+    for (const partition of PARTITIONS) {
+      await send(transaction, `${name}-transfers`, partition, number)
+    }
+    await sleep(PAUSE_MS)
+  } catch (failure) {
+    await transaction.abort()
+    return say('aborted', number, failure)
+  }
+  await transaction.commit()
+  say('committed', number)
 }
 
 async function transact () {
-  let producer = await transactor()
+  let [producer, transaction] = await beginOnNewProducer()
   for (let number = 0; ; number++) {
-    const transaction = await producer.transaction()
     try {
-      for (const half of [PARTITIONS.slice(0, 3), PARTITIONS.slice(3)]) {
-        await transaction.send({ topic: `${name}-transfers`, messages: messages(number, half) })
-        await sleep(PAUSE_MS)
-      }
+      await fill(transaction, number)
+      transaction = await producer.transaction()
     } catch (failure) {
-      await transaction.abort()
-      say('aborted', number, failure)
-      continue
-    }
-    try {
-      await transaction.commit()
-      say('committed', number)
-    } catch (failure) {
-      // The library cannot abort once it has tried to commit.
+      // The library tries a commit or an abort only once, and can do neither afterwards.
       say('unknown', number, failure)
-      await producer.disconnect()
-      producer = await transactor()
+      await producer.disconnect();
+      [producer, transaction] = await beginOnNewProducer()
     }
   }
 }
