@@ -171,7 +171,8 @@ class OperationsIT {
         List<TopicPartition> rolled = create(east, "rolled", 3);
         List<String> written = new ArrayList<>();
         Set<String> lost = Set.copyOf(exported(west));
-        // One record of the first case, and nine of the fourth with the one that its lost commit had written before the cut.
+        // One record of the first case, and nine of the fourth with the one that its lost commit had written before the
+        // cut.
         assertThat(lost).hasSize(10);
 
         for (int index = 0; index < 3; index++) {

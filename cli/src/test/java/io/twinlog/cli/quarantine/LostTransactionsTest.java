@@ -3,25 +3,25 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.report.Suffix;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import java.util.stream.Stream;
-import io.twinlog.core.report.Suffix;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import org.apache.kafka.common.utils.Utils;
-import io.twinlog.core.call.Quarantined.Saved;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostTransactionsTest {
@@ -54,17 +54,35 @@ class LostTransactionsTest {
     private static List<Map<String, Long>> committed(RangeReader... ranges) {
         LostTransactions survey = new LostTransactions();
         Stream.of(ranges).forEach(survey::read);
-        return survey.with(Set.of(LostRecord.COMMITTED)).stream().map(unit -> unit.records).toList();
+        return survey.with(Set.of(LostRecord.COMMITTED)).stream()
+                .map(unit -> unit.records)
+                .toList();
     }
 
     private static RangeReader range(String topic, int pieceBytes, MemoryRecords... batches) {
         ByteArrayOutputStream all = new ByteArrayOutputStream();
         Stream.of(batches).forEach(batch -> all.writeBytes(Utils.toArray(batch.buffer())));
         byte[] bytes = all.toByteArray();
-        List<Long> starts = LongStream.iterate(0, at -> at < bytes.length, at -> at + pieceBytes).boxed().toList();
-        Saved saved = new Saved(topic, "main", 2, 0, new UUID(1, 1), new Suffix(topic, 0, CUT, 14), 0, bytes.length, 0, starts, null, null);
+        List<Long> starts = LongStream.iterate(0, at -> at < bytes.length, at -> at + pieceBytes)
+                .boxed()
+                .toList();
+        Saved saved = new Saved(
+                topic,
+                "main",
+                2,
+                0,
+                new UUID(1, 1),
+                new Suffix(topic, 0, CUT, 14),
+                0,
+                bytes.length,
+                0,
+                starts,
+                null,
+                null);
         return new RangeReader(
-                saved, at -> Arrays.copyOfRange(bytes, (int) at, (int) Math.min(bytes.length, at + pieceBytes)), Map.of());
+                saved,
+                at -> Arrays.copyOfRange(bytes, (int) at, (int) Math.min(bytes.length, at + pieceBytes)),
+                Map.of());
     }
 
     private static MemoryRecords data(long offset, int epoch) {
@@ -81,6 +99,7 @@ class LostTransactionsTest {
     }
 
     private static MemoryRecords marker(long offset, int epoch, ControlRecordType type) {
-        return MemoryRecords.withEndTransactionMarker(offset, 0, 0, PRODUCER, (short) epoch, new EndTransactionMarker(type, 0));
+        return MemoryRecords.withEndTransactionMarker(
+                offset, 0, 0, PRODUCER, (short) epoch, new EndTransactionMarker(type, 0));
     }
 }

@@ -95,9 +95,9 @@ class SecurityIT {
             "NoteReplayRun",
             "PreviewAlter",
             "NameClusters",
-"ReplaceStandby",
-"OpenCluster",
-"SetFailoverPolicy");
+            "ReplaceStandby",
+            "OpenCluster",
+            "SetFailoverPolicy");
 
     private static Sandbox sandbox;
     private static Security security;
