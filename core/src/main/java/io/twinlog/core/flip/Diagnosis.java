@@ -82,7 +82,7 @@ final class Diagnosis {
                 }
             }
             case WRITING -> {
-                if (!armed || contacts.peerIs(peer -> !peer.promotable())) {
+                if (!contacts.peerLacksLink() && (!armed || contacts.peerIs(peer -> !peer.promotable()))) {
                     blocking(
                             "unarmed",
                             "The other cluster cannot be promoted yet.",

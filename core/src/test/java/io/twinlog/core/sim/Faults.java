@@ -76,6 +76,18 @@ final class Faults {
         }
     }
 
+    /** It may lose the line first, and then writes on for longer than its standby can know. */
+    void isolateRegion() {
+        SimCluster cluster = world.anyCluster();
+        cutRegionsApart();
+        world.clock.after(world.pick(0, 0, 3000), () -> {
+            if (!world.calm) {
+                long end = until(cluster.id + " is isolated");
+                cluster.brokers.forEach(broker -> broker.confinedUntil = end);
+            }
+        });
+    }
+
     /** Kills a region and every witness until the run heals. */
     void disaster(SimCluster cluster) {
         world.note(() -> cluster.id + " and the witnesses die");

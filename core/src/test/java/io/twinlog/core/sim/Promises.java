@@ -89,6 +89,7 @@ final class Promises {
 
     /** What a cluster wrote or recorded is gone with its disks, and its generations may be written again. */
     void forgot(SimCluster cluster) {
+        checkSwitchovers();
         restores++;
         promotions.removeIf(promoted -> promoted.cluster() == cluster);
         doubtfulGeneration = highestGeneration + 1;
@@ -244,7 +245,7 @@ final class Promises {
         return json == null ? null : world.decode(json, Cuts.class);
     }
 
-    void checkAtEnd() {
+    private void checkSwitchovers() {
         losslessCut.forEach((generation, cut) -> {
             if (cut != written(generation) && generation > doubtfulGeneration) {
                 fail(
@@ -252,6 +253,10 @@ final class Promises {
                         "generation " + generation + " was cut at " + cut + " of " + written(generation));
             }
         });
+    }
+
+    void checkAtEnd() {
+        checkSwitchovers();
         for (Promoted promoted : promotions) {
             if (promoted.cluster().history.values().stream()
                     .noneMatch(event -> event.id().startsWith(promoted.link().toString())

@@ -30,11 +30,12 @@ final class SimOperator {
         this.world = world;
         meanGapMillis = world.pick(200, 600, 2000);
         mix.addAll(Collections.nCopies(world.pick(0, 6, 6), this::switchover));
-        mix.addAll(Collections.nCopies(world.pick(0, 6, 6), this::failover));
+        boolean unattended = world.theme == World.Theme.UNATTENDED;
+        mix.addAll(Collections.nCopies(unattended ? 0 : world.pick(0, 6, 6), this::failover));
         mix.addAll(Collections.nCopies(8, this::repair));
         mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::alter));
         mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::deleteSometimes));
-        mix.addAll(Collections.nCopies(world.pick(0, 0, 3), this::setPolicy));
+        mix.addAll(Collections.nCopies(unattended ? 6 : world.pick(0, 0, 3), this::setPolicy));
         mix.add(cluster -> send(cluster, new Steps.DescribeProtocol(LINK)));
     }
 

@@ -49,6 +49,16 @@ enum Weakening {
     /** A new link or witness is armed although a broker has not heard of it. */
     SILENCE_CONFIRMS_LINK;
 
+    /** Where the rule matters, so that the search is short. */
+    World.Theme theme() {
+        return switch (this) {
+            case ALONE_AFTER_ANY_FAILOVER, STORED_STATE_GRANTS, NEW_CLUSTER_IS_OPEN, WITNESS_GRANTS_BOTH, RESTORED_WRITER_STAYS ->
+                World.Theme.FORGETTING;
+            case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> World.Theme.UNATTENDED;
+            default -> World.Theme.FAULTS;
+        };
+    }
+
     Promises.Invariant breaks() {
         return switch (this) {
             case RESTORED_WRITER_STAYS -> Promises.Invariant.CONVERGES;

@@ -27,6 +27,15 @@ final class World {
 
     private static final long HEALING_MILLIS = 120_000;
 
+    /** What a run has besides ordinary faults and commands. */
+    enum Theme {
+        FAULTS,
+        FORGETTING,
+        /** Automatic failover is on, regions fall silent, and the operator orders no failover. */
+        UNATTENDED
+    }
+
+    final Theme theme;
     final Clock clock = new Clock();
     final SplittableRandom random;
     final Promises promises = new Promises(this);
@@ -51,6 +60,8 @@ final class World {
         this.weakening = weakening;
         this.trace = trace;
         random = new SplittableRandom(seed);
+        Theme drawn = pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
+        theme = weakening == Weakening.NONE ? drawn : weakening.theme();
         network = new SimNetwork(this);
         operator = new SimOperator(this);
         faults = new Faults(this);
@@ -78,12 +89,13 @@ final class World {
         begin();
         operator.start();
         clock.after(pick(0, 5000, 5000), faults::start);
-        if (random.nextInt(6) == 0) {
-            clock.after(random.nextLong(STORM_MILLIS), () -> disaster(anyCluster()));
-        } else if (random.nextInt(3) == 0) {
+        if (theme != Theme.FAULTS) {
             for (int left = pick(1, 1, 2, 4); left > 0; left--) {
-                clock.after(random.nextLong(STORM_MILLIS), forgetting::strike);
+                clock.after(
+                        random.nextLong(STORM_MILLIS), theme == Theme.FORGETTING ? forgetting::strike : faults::isolateRegion);
             }
+        } else if (random.nextInt(4) == 0) {
+            clock.after(random.nextLong(STORM_MILLIS), () -> disaster(anyCluster()));
         } else {
             handoverIsFatal = random.nextInt(20) == 0;
         }
