@@ -52,8 +52,11 @@ enum Weakening {
     /** Where the rule matters, so that the search is short. */
     World.Theme theme() {
         return switch (this) {
-            case ALONE_AFTER_ANY_FAILOVER, STORED_STATE_GRANTS, NEW_CLUSTER_IS_OPEN, WITNESS_GRANTS_BOTH, RESTORED_WRITER_STAYS ->
-                World.Theme.FORGETTING;
+            case ALONE_AFTER_ANY_FAILOVER,
+                    STORED_STATE_GRANTS,
+                    NEW_CLUSTER_IS_OPEN,
+                    WITNESS_GRANTS_BOTH,
+                    RESTORED_WRITER_STAYS -> World.Theme.FORGETTING;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> World.Theme.UNATTENDED;
             default -> World.Theme.FAULTS;
         };

@@ -60,7 +60,8 @@ final class World {
         this.weakening = weakening;
         this.trace = trace;
         random = new SplittableRandom(seed);
-        Theme drawn = pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
+        Theme drawn =
+                pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
         theme = weakening == Weakening.NONE ? drawn : weakening.theme();
         network = new SimNetwork(this);
         operator = new SimOperator(this);
@@ -92,7 +93,8 @@ final class World {
         if (theme != Theme.FAULTS) {
             for (int left = pick(1, 1, 2, 4); left > 0; left--) {
                 clock.after(
-                        random.nextLong(STORM_MILLIS), theme == Theme.FORGETTING ? forgetting::strike : faults::isolateRegion);
+                        random.nextLong(STORM_MILLIS),
+                        theme == Theme.FORGETTING ? forgetting::strike : faults::isolateRegion);
             }
         } else if (random.nextInt(4) == 0) {
             clock.after(random.nextLong(STORM_MILLIS), () -> disaster(anyCluster()));
