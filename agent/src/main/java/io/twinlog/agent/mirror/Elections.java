@@ -1,13 +1,13 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.mirror.Lineage;
-import io.twinlog.core.link.Position;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.mirror.Lineage;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
