@@ -17,3 +17,12 @@ Medians of seven runs, on 32 shared cores at a load average of 35 to 40:
 
 The archive belongs to one JVM build and one path, so the launcher would have to keep a cache on each machine. It also
 skips picocli, whose class files are too old for it. The second option was chosen. The two together were [measured later](switchover-time.md#options).
+
+## The archive after all, and an order from a running process
+
+Once a switchover's pause is near its floor, a start of 270 ms is most of the flip. A person who answers the question never pays it, so a script now
+gets the same with `--await-yes`: the process starts, connects and waits for a line. The report then counts no start.
+
+For a plain command, the launcher archives the classes at the first use of each release and JVM, in the background. The run that it archives dials
+only a closed port of its own, so the archive does not depend on which command came first, and no command waits for it. Of the 3,673 classes of a dry run, about 330
+still come from elsewhere, 172 of them picocli's. The target of 150 ms was not shown: see [the one run](bulk-commands.md).
