@@ -34,6 +34,8 @@ final class Internals {
     private static final Method WRITE = method(LeaderEpochFileCache.class, "writeIfDirExists");
     private static final Method LOG_MANAGER = method(BrokerServer.class, "logManager");
     private static final Method CLEANER = method(LOG_MANAGER.getReturnType(), "cleaner");
+    private static final Method PREFER_DIRECTORY =
+            method(LOG_MANAGER.getReturnType(), "maybeUpdatePreferredLogDir", TopicPartition.class, String.class);
     private static final Class<?> ABORT = (Class<?>)
             ((ParameterizedType) method(UnifiedLog.class, "collectAbortedTransactions", long.class, long.class)
                             .getGenericReturnType())
@@ -71,6 +73,11 @@ final class Internals {
 
     static void writeEpochs(UnifiedLog log) {
         run(() -> WRITE.invoke(log.leaderEpochCache()));
+    }
+
+    /** Kafka will make this partition's log in that log directory. */
+    static void preferDirectory(Broker broker, TopicPartition partition, String directory) {
+        run(() -> PREFER_DIRECTORY.invoke(LOG_MANAGER.invoke(broker.server()), partition, directory));
     }
 
     /** Where the last finished cleaning of each local log ended. */

@@ -3,7 +3,6 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.DeletedTopics;
@@ -141,12 +140,7 @@ public final class Renames implements Component {
             // Kafka must go on with its metadata. It finds a failing disk by itself, and another replica then leads.
             LOG.error("Could not hand {} to {}", log.get().topicPartition(), to, e);
         }
-        // Kafka 4.3 has this class in another package.
-        Object logs = Private.run(
-                () -> broker.server().getClass().getMethod("logManager").invoke(broker.server()));
-        Private.run(() -> logs.getClass()
-                .getMethod("maybeUpdatePreferredLogDir", TopicPartition.class, String.class)
-                .invoke(logs, to, disk));
+        Internals.preferDirectory(broker, to, disk);
     }
 
     private Optional<UnifiedLog> log(TopicPartition name) {
