@@ -38,6 +38,12 @@ That is up to half a core for three standby brokers together, and only while the
 peak that a cluster is sized for does not rise. A fixed 5 ms beat had been tried before and gave 2.6 s of lag, probably behind queued long polls. So the
 requests in flight now share one wait of 500 ms, and one interval's bytes.
 
+## Idle partitions
+
+Leaving level partitions out of a request halved their cost, from about 130 to 70 µs/s each, because Kafka still walks the session. The faster pace would have
+multiplied that walk by four. So the pace now counts the session's size, and a hundred or more quiet partitions move to a session of their own with one long poll a
+second. The standby's followers get all copies every two seconds and not twice a second. These three have not been timed.
+
 ## Not done
 
 - Sending small answers from memory. An earlier spike cut the standby's CPU by 17%, and made the lag's p99 worse in six pairs of six with Kafka's default socket buffers.
