@@ -60,7 +60,8 @@ stored offset is the durable part: once it is past the cut, a new coordinator do
 | With none: refuse it until it has advanced, or for a time | A client that works through its last poll advances too, for any time |
 | With none: refuse it until the connection reads the group or goes back | Chosen. The error is a dismissed member's |
 
-The price falls on a client that never reads its offsets, such as Flink's source: its commits fail, visibly, until the next flip or a reset. A group with no offset is not doubted, or no such job could ever start.
+The price falls on a client that never reads its offsets, such as Flink's source: its commits fail, visibly, until someone resets its group. Ending the doubt at the next flip would spare it that, but a consumer that idles through a failover and its failback would then skip.
+A group with no offset is not doubted, or no such job could ever start. Release 0.2.1 lowered that commit for five minutes, so there this rule protects less.
 
 ## Groups without offsets
 

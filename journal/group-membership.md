@@ -58,3 +58,16 @@ Now and then a running consumer read nothing more after a switchover, though it 
 under `ExactlyOnceIT`'s load it happened at the third. The client's log showed a leader hint with the epoch to which the
 old writer had just jumped, after which it discarded the new writer's lower epoch as stale. Once such hints were kept out
 of late answers (`LateAnswers`), the same loop passed 12 switchovers with each result once and no Streams rebalance.
+
+## Settling before the cuts
+
+A switchover's coordinators used to wait for the cuts, to clamp offsets to them. A flip that loses nothing has nothing to clamp, so they now settle as soon as their broker sees the promotion, and the
+driver's step finds them done. On 2 x 3 brokers with 48 partitions, 60 ms apart, on an idle 32-core machine, three runs each in turn; each figure is a run's median of six warm switchovers:
+
+| Milliseconds | Before (cc4ca21) | After (8046387) |
+|---|---|---|
+| The settle phase | 23, 22, 27 | 16, 20, 13 |
+| Write gap, all partitions | 287, 274, 279 | 267, 283, 266 |
+| Flip time from the order | 487, 457, 508 | 482, 462, 458 |
+
+Only the first is outside the noise. The phase also settles transactional IDs, which still starts after the cuts. Many groups were not tried.

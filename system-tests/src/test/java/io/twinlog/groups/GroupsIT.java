@@ -321,7 +321,8 @@ class GroupsIT {
 
         assertThat(commit(west, "later", new OffsetAndMetadata(250, Optional.of(epochBeforeFailover), "")))
                 .isEqualTo(200);
-        assertThat(commit(west, "behind", new OffsetAndMetadata(250))).isEqualTo(250);
+        assertThatThrownBy(() -> commit(west, "behind", new OffsetAndMetadata(250)))
+                .isInstanceOf(CommitFailedException.class);
         assertThat(commit(west, "slow", new OffsetAndMetadata(170, Optional.of(epochBeforeFailover), "")))
                 .isEqualTo(170);
     }

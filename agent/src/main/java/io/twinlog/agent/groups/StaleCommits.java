@@ -41,10 +41,16 @@ final class StaleCommits {
         List<Slot> refused = new ArrayList<>();
         for (CommitRequest.Entry entry : request.entries()) {
             PartitionId partition = shard.partition(entry.slot(), Commit.NO_TOPIC_ID);
-            Position end = partition == null || !shard.covers(entry.slot())
-                    ? null
-                    : end(cuts, failover, partition, entry.position().leaderEpoch(), unknown);
-            Verdict verdict = end == null ? Verdict.STORE : verdict(shard, connection, request, entry, end);
+            if (partition == null || !shard.covers(entry.slot())) {
+                continue;
+            }
+            Commit present = shard.offset(request.group(), entry.slot());
+            long stored = present == null ? -1 : present.offset();
+            Position position = entry.position();
+            boolean upToDate = committers.isUpToDate(shard.link(), connection, request, entry);
+            boolean believed = Verdict.isBelieved(position, stored, request.byMember(), upToDate);
+            Position end = end(cuts, failover, partition, position.leaderEpoch(), believed, unknown);
+            Verdict verdict = end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, request.byMember(), upToDate);
             if (end != null && verdict == Verdict.LOWER) {
                 lower(request, entry, end);
             } else if (verdict == Verdict.REFUSE) {
@@ -67,21 +73,10 @@ final class StaleCommits {
         }
     }
 
-    private Verdict verdict(
-            Shard shard, String connection, CommitRequest request, CommitRequest.Entry entry, Position end) {
-        Commit stored = shard.offset(request.group(), entry.slot());
-        return Verdict.of(
-                entry.position(),
-                end.offset(),
-                stored == null ? -1 : stored.offset(),
-                request.byMember(),
-                committers.isUpToDate(shard.link(), connection, request, entry));
-    }
-
     /** Null if there is no limit, or if it is not known yet and was added to {@code unknown}. */
     private @Nullable Position end(
-            Cuts cuts, GroupMark.Failover failover, PartitionId partition, int epoch, List<BandEnds.Question> unknown) {
-        int band = epoch >= 0 ? EpochBands.bandOf(epoch) : cuts.generation() - 1;
+            Cuts cuts, GroupMark.Failover failover, PartitionId partition, int epoch, boolean believed, List<BandEnds.Question> unknown) {
+        int band = epoch >= 0 ? EpochBands.bandOf(epoch) : failover.generation() - 1;
         if (band >= failover.generation()) {
             return null;
         }
@@ -92,8 +87,8 @@ final class StaleCommits {
         if (limit instanceof CommitLimit.At at) {
             return at.end();
         }
-        if (epoch < 0) {
-            // The partition is newer than the failover.
+        // Without an epoch there is nothing to ask about a partition that is newer than the last flip.
+        if (believed || (epoch < 0 && cuts.positions().get(partition) == null)) {
             return null;
         }
         var question = new BandEnds.Question(partition, band, cuts.generation());

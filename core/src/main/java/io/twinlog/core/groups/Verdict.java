@@ -20,13 +20,14 @@ public enum Verdict {
      * @param upToDate whether the sender's connection has read the group here, or has gone back
      */
     public static Verdict of(Position committed, long end, long stored, boolean member, boolean upToDate) {
-        if (committed.offset() <= end || stored > end || upToDate || (member && stored >= 0)) {
+        if (committed.offset() <= end || stored > end || isBelieved(committed, stored, member, upToDate)) {
             return STORE;
         }
-        if (committed.leaderEpoch() >= 0) {
-            return LOWER;
-        }
-        // A group without an offset has no place that it could lose.
-        return stored < 0 ? STORE : REFUSE;
+        return committed.leaderEpoch() >= 0 ? LOWER : REFUSE;
+    }
+
+    /** Whether it is stored wherever the cut lies. Refusing first commits would keep some clients from ever starting. */
+    public static boolean isBelieved(Position committed, long stored, boolean member, boolean upToDate) {
+        return upToDate || (stored >= 0 ? member : committed.leaderEpoch() < 0);
     }
 }
