@@ -10,9 +10,11 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
@@ -70,32 +72,40 @@ class LargeCutIT {
             eventually().until(() -> bytes(west.replica(wide, follower).folder(), ".log") == size);
             sandbox.kill("east");
 
-            JsonNode report = west.twinlog("failover");
+            CompletableFuture<?> failover = CompletableFuture.runAsync(() -> sandbox.run("west", "failover"));
+            eventually()
+                    .pollInterval(Duration.ofMillis(5))
+                    .until(() -> bytes(west.replica(wide, leader).folder(), ".log.deleted") > 0);
             sandbox.kill("west/" + leader);
 
-            assertThat(report.findValuesAsText("suffix_end")).contains(String.valueOf(written[0] + 3));
             assertThat(bytes(Path.of(west.broker(follower).logDir()), "twinlog-held"))
                     .isGreaterThan((long) written[0] * PADDING.length());
             sandbox.start("west/" + absent);
             eventually().untilAsserted(() -> assertThat(west.read(wide)).containsExactly("kept=1"));
             eventually()
                     .untilAsserted(() -> assertThat(west.quarantined(wide)).containsExactly("2-" + (written[0] + 3)));
-            List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide")
-                    .stdout()
-                    .lines()
-                    .toList();
-            JsonNode records = Json.TEXT.readTree("[" + String.join(",", exported) + "]");
-            assertThat(records.findValuesAsText("key").stream().map(LargeCutIT::decoded))
-                    .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1)
-                            .limit(written[0])
-                            .map(String::valueOf)
-                            .toList());
-            assertThat(records.findValuesAsText("value").stream()
-                            .map(LargeCutIT::decoded)
-                            .allMatch(PADDING::equals))
-                    .isTrue();
+            failover.join();
+            assertThat(west.broker(follower).output()).content().contains("Stored the held range");
+            assertExported(sandbox, written[0]);
             eventually().until(() -> bytes(Path.of(west.broker(follower).logDir()), "twinlog-held") == 0);
         }
+    }
+
+    private static void assertExported(Sandbox sandbox, int written) throws IOException {
+        List<String> exported = sandbox.run("west", "quarantine", "export", "--topic", "wide")
+                .stdout()
+                .lines()
+                .toList();
+        JsonNode records = Json.TEXT.readTree("[" + String.join(",", exported) + "]");
+        assertThat(records.findValuesAsText("key").stream().map(LargeCutIT::decoded))
+                .containsExactlyElementsOf(Stream.iterate(0, i -> i + 1)
+                        .limit(written)
+                        .map(String::valueOf)
+                        .toList());
+        assertThat(records.findValuesAsText("value").stream()
+                        .map(LargeCutIT::decoded)
+                        .allMatch(PADDING::equals))
+                .isTrue();
     }
 
     private static String decoded(String base64) {
