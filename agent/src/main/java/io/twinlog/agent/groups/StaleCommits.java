@@ -50,7 +50,9 @@ final class StaleCommits {
             boolean upToDate = committers.isUpToDate(shard.link(), connection, request, entry);
             boolean believed = Verdict.isBelieved(position, stored, request.byMember(), upToDate);
             Position end = end(cuts, failover, partition, position.leaderEpoch(), believed, unknown);
-            Verdict verdict = end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, request.byMember(), upToDate);
+            Verdict verdict = end == null
+                    ? Verdict.STORE
+                    : Verdict.of(position, end.offset(), stored, request.byMember(), upToDate);
             if (end != null && verdict == Verdict.LOWER) {
                 lower(request, entry, end);
             } else if (verdict == Verdict.REFUSE) {
@@ -75,7 +77,12 @@ final class StaleCommits {
 
     /** Null if there is no limit, or if it is not known yet and was added to {@code unknown}. */
     private @Nullable Position end(
-            Cuts cuts, GroupMark.Failover failover, PartitionId partition, int epoch, boolean believed, List<BandEnds.Question> unknown) {
+            Cuts cuts,
+            GroupMark.Failover failover,
+            PartitionId partition,
+            int epoch,
+            boolean believed,
+            List<BandEnds.Question> unknown) {
         int band = epoch >= 0 ? EpochBands.bandOf(epoch) : failover.generation() - 1;
         if (band >= failover.generation()) {
             return null;
