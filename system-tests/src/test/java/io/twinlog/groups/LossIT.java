@@ -84,6 +84,9 @@ class LossIT {
         List<AcknowledgedWrites.Write> lost = acknowledged.stream()
                 .filter(write -> !kept.contains(write.key()))
                 .toList();
+        assertThat(frozen || !lost.isEmpty())
+                .as("an isolated writer acknowledges writes that are lost")
+                .isTrue();
         long fromMs = window.path("from_ms").asLong(Long.MAX_VALUE);
         assertThat(lost).as("round %d", round).allSatisfy(write -> {
             assertThat(write.acknowledgedMs()).isGreaterThanOrEqualTo(askedMs - predicted.asLong());
