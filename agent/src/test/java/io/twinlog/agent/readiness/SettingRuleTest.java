@@ -15,8 +15,11 @@ class SettingRuleTest {
     private static final String OF_TOPICS =
             "log.* message.max.bytes min.insync.replicas compression.* unclean.leader.election.*";
 
-    /** Share groups' progress does not cross over, which has a problem of its own. */
-    private static final String OF_SHARE_GROUPS = "group.share.* share.* errors.deadletterqueue.*";
+    /** How share groups' state is stored, and how their records are handed out. */
+    private static final String OF_SHARE_GROUPS = """
+            share.* group.share.*.class.name group.share.initialize.retry.interval.ms group.share.delivery.count.limit
+            group.share.partition.max.record.locks group.share.record.lock.duration.ms
+            """;
 
     /** How a cluster's own nodes store data, find each other and log in. */
     private static final String OF_NODES = """

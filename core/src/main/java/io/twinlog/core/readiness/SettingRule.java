@@ -27,10 +27,11 @@ public enum SettingRule {
             "sasl.oauthbearer.clock.skew.seconds",
             "group.max.*",
             "group.consumer.max.*",
+            "group.share.max.*",
             "group.streams.max.*"),
 
     /** Lower limits. */
-    AT_MOST("group.min.*", "group.consumer.min.*", "group.streams.min.*"),
+    AT_MOST("group.min.*", "group.consumer.min.*", "group.share.min.*", "group.streams.min.*"),
 
     /** Lists of what is allowed. */
     INCLUDES(
@@ -39,6 +40,7 @@ public enum SettingRule {
             "ssl.enabled.protocols",
             "group.coordinator.rebalance.protocols",
             "group.consumer.assignors",
+            "group.share.assignors",
             "group.streams.assignors",
             SettingRule.PLAIN_USERS,
             SettingRule.TRUSTED),
@@ -50,6 +52,7 @@ public enum SettingRule {
     ENABLED(
             "auto.create.topics.enable",
             "delete.topic.enable",
+            "errors.deadletterqueue.auto.create.topics.enable",
             "transaction.two.phase.commit.enable",
             "unstable.api.versions.enable",
             "sasl.oauthbearer.allow.unverified.*"),
@@ -63,6 +66,7 @@ public enum SettingRule {
             "create.topic.policy.class.name",
             "alter.config.policy.class.name",
             "group.consumer.migration.policy",
+            "errors.deadletterqueue.topic.name.prefix",
             "ssl.client.auth",
             "ssl.principal.mapping.rules",
             "sasl.server.callback.handler.class",
