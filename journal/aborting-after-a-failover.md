@@ -51,3 +51,25 @@ rejoin judges a doubtful commit by it.
 
 If a new instance's start is itself lost, the instance that it fenced is the live one as far as the new writer can know. Only holding the answer to each start until the standby has it
 would prevent that, and no producer could then start while the standby is away.
+
+## Three libraries that seemed to need more
+
+The first run of all libraries together failed for kafkajs, kafka-python and aiokafka. The same applications were then run on three stock brokers with no agent, killing one broker and later another.
+
+| Seen at a flip | On stock Kafka | Cause, read in the library |
+|---|---|---|
+| aiokafka waited 190 s after a failover, until the old region was back | Two of three producers stood still while their coordinator was dead | It forgets a coordinator only on an error code, never on a failed connection |
+| kafka-python's transaction never ended after a switchover with equal node IDs. Six more tries did not repeat it | Two of three stood still for good | A connection that fails just before a request drops the request |
+| A kafkajs consumer read 16 to 26 records again at a switchover | None after a death, but two of six once the preferred leaders were elected | It joins anew when its coordinator changes |
+| kafkajs stored a record twice, also as an idempotent producer | Two of six did | A send fails at its first broker's error, and the retry numbers the parts that were still on their way anew |
+| A kafkajs commit failed in a switchover's pause | Not staged | It tries EndTxn once |
+
+So their applications got a deadline and a new producer, and kafkajs writes one partition at a time. The test allows kafkajs and kafka-python one unknown outcome at a switchover, and no abort.
+
+Reading kafka-python also showed a mistake. Every library but Java's had been given `UNKNOWN_PRODUCER_ID` for a write, to make it ask for a new ID. kafka-python drops that batch and goes on to
+commit. Only librdkafka gets it now.
+
+## Connect's config topic
+
+Connect's leader is an idle transactional producer, so its first write after a failover must fail. In a run on 4.4.0 that write was a request to restart a connector, and three later changes all failed for lack of write
+privileges. No error would help, since only success avoids that path, and success is what cannot be known to be safe. The manual gives the remedy; restarting the worker was not itself tried.

@@ -37,3 +37,8 @@ None of the alternatives was built.
   which keeps it. The first run of the system test hung on it.
 - **An offset seemed lost on the way back.** The logs showed it written, aborted, written again and committed, as designed. The test read it with the admin client, which
   leaves out a partition whose marker is outstanding. A consumer waits for it.
+
+## What it gained
+
+One run of eight switchovers, 3.3 s apart, on one broker a side: Flink 2.2.1 with a checkpoint every 2 s that takes 1.2 s, an exactly-once Connect source and a Sarama producer. None lost or repeated a record,
+Flink did not restart, the task stayed running and Sarama saw no error.
