@@ -62,9 +62,9 @@ The first run of all libraries together failed for kafkajs, kafka-python and aio
 | kafka-python's transaction never ended after a switchover with equal node IDs. Six more tries did not repeat it | Two of three stood still for good | A connection that fails just before a request drops the request |
 | A kafkajs consumer read 16 to 26 records again at a switchover | None after a death, but two of six once the preferred leaders were elected | It joins anew when its coordinator changes |
 | kafkajs stored a record twice, also as an idempotent producer | Two of six did | A send fails at its first broker's error, and the retry numbers the parts that were still on their way anew |
-| A kafkajs commit failed in a switchover's pause | Not staged | It tries EndTxn once |
+| A kafkajs commit failed in a switchover's pause | One of six failed when the preferred leaders were elected | It tries EndTxn once |
 
-So their applications got a deadline and a new producer, and kafkajs writes one partition at a time. The test allows kafkajs and kafka-python one unknown outcome at a switchover, and no abort.
+So their applications got a deadline and a new producer (for aiokafka a thread's, since `asyncio.wait_for` once returned only when the dead region was back), and kafkajs writes one partition at a time. The test allows kafkajs and kafka-python one unknown outcome at a switchover, and no abort.
 
 Reading kafka-python also showed a mistake. Every library but Java's had been given `UNKNOWN_PRODUCER_ID` for a write, to make it ask for a new ID. kafka-python drops that batch and goes on to
 commit. Only librdkafka gets it now.

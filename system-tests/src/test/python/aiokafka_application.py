@@ -1,6 +1,9 @@
 """The twin of JavaApplication.java on aiokafka."""
 
 import asyncio
+import threading
+import time
+from concurrent.futures import TimeoutError as FutureTimeoutError
 from itertools import count
 from typing import Any
 
@@ -19,15 +22,10 @@ async def produce(name: str, settings: Settings) -> None:
         await asyncio.sleep(PAUSE_S)
 
 
-async def transactor(name: str, settings: Settings) -> Any:
-    while True:
-        producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), transactional_id=name)
-        try:
-            await asyncio.wait_for(producer.start(), DEADLINE_S)
-            return producer
-        except (KafkaError, asyncio.TimeoutError) as failure:
-            say("retrying", repr(failure))
-            await asyncio.sleep(1)
+async def started(name: str, settings: Settings) -> Any:
+    producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), transactional_id=name)
+    await producer.start()
+    return producer
 
 
 async def transfer(producer: Any, name: str, number: int) -> tuple[object, ...]:
@@ -42,16 +40,22 @@ async def transfer(producer: Any, name: str, number: int) -> tuple[object, ...]:
     return "committed", number
 
 
-async def transact(name: str, settings: Settings) -> None:
-    producer = await transactor(name, settings)
-    for number in count():
-        await asyncio.sleep(PAUSE_S)
+def transact(name: str, settings: Settings) -> None:
+    """The library never gives up on a dead coordinator, nor always lets itself be cancelled. So its loop is dropped."""
+    numbers = count()
+    while True:
+        loop = asyncio.new_event_loop()
+        threading.Thread(target=loop.run_forever, daemon=True).start()
+        number = None
         try:
-            say(*await asyncio.wait_for(transfer(producer, name, number), DEADLINE_S))
-        except (KafkaError, asyncio.TimeoutError) as failure:
-            # The library cannot abort once it has tried to commit, and never gives up on a coordinator that is dead.
-            say("unknown", number, repr(failure))
-            producer = await transactor(name, settings)
+            producer = asyncio.run_coroutine_threadsafe(started(name, settings), loop).result(DEADLINE_S)
+            for number in numbers:
+                say(*asyncio.run_coroutine_threadsafe(transfer(producer, name, number), loop).result(DEADLINE_S))
+                time.sleep(PAUSE_S)
+        except (KafkaError, FutureTimeoutError) as failure:
+            say("retrying" if number is None else "unknown", number, repr(failure))
+            loop.call_soon_threadsafe(loop.stop)
+            time.sleep(1)
 
 
 async def consume(name: str, settings: Settings) -> None:
@@ -71,6 +75,6 @@ async def consume(name: str, settings: Settings) -> None:
 if __name__ == "__main__":
     run(
         lambda name, settings: asyncio.run(produce(name, settings)),
-        lambda name, settings: asyncio.run(transact(name, settings)),
+        transact,
         lambda name, settings: asyncio.run(consume(name, settings)),
     )

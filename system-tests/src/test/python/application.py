@@ -59,6 +59,7 @@ def transactor(name: str, settings: Settings) -> Producer:
 def transact(name: str, settings: Settings) -> None:
     producer = transactor(name, settings)
     for number in count():
+        committing = False
         try:
             producer.begin_transaction()
             # Half is acknowledged before the rest is sent, so that a flip can fall between.
@@ -67,11 +68,12 @@ def transact(name: str, settings: Settings) -> None:
                 if partition == PARTITIONS // 2:
                     producer.flush()
                     time.sleep(PAUSE_S)
+            committing = True
             producer.commit_transaction()
             say("committed", number)
         except KafkaException as failure:
             error: KafkaError = failure.args[0]
-            if error.code() == KafkaError._FENCED:
+            if committing and error.code() == KafkaError._FENCED:
                 say("unknown", number, error)
                 producer = transactor(name, settings)
                 continue

@@ -240,16 +240,17 @@ class OperationsIT {
 
     @Test
     @Order(8)
-    void anOldWriterThatIsUnlinkedWithoutARejoinKeepsItsRecordsAndNoOpenTransaction() {
+    void anOldWriterThatIsUnlinkedWithoutARejoinKeepsItsRecordsAndCanEndItsTransactions() {
         TopicPartition last = create(east, "last", 1).get(0);
         sandbox.link("--topics", "last");
         begin(east, List.of(last), "kept=1").commitTransaction();
-        begin(east, List.of(last), "open=1");
+        var open = begin(east, List.of(last), "open=1");
         west.twinlog("failover", "--depose-live-writer");
         west.twinlog("link", "delete");
 
         east.twinlog("link", "delete");
 
+        open.abortTransaction();
         east.write(last, List.of("own=1"));
         assertThat(east.read(last)).containsExactly("kept=1", "own=1");
     }

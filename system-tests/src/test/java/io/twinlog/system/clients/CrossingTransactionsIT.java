@@ -253,10 +253,15 @@ class CrossingTransactionsIT {
         sandbox.start(next + "/" + last.id());
 
         Await.until(LIMIT, () -> isOpen("late"), () -> "its coordinator waits for the producer to return");
-        switchOver();
         finish("late");
         assertThat(awaitValue(writer, CREDITS, "late")).containsOnlyOnce("late");
         assertThat(offset("late")).isEqualTo(1);
+
+        producers.get("late").beginTransaction();
+        send(producers.get("late"), DEBITS, "late again");
+        switchOver();
+        producers.get("late").commitTransaction();
+        assertThat(awaitValue(writer, DEBITS, "late again")).containsOnlyOnce("late", "late again");
     }
 
     private static List<String> commitUntil(AtomicBoolean stop, KafkaProducer<String, String> producer) {

@@ -76,6 +76,7 @@ public final class JavaApplication {
     private void transact() throws InterruptedException {
         KafkaProducer<String, String> producer = transactor();
         for (long number = 0; ; number++) {
+            boolean committing = false;
             try {
                 producer.beginTransaction();
                 // Every other time, half is acknowledged before the rest is sent, so that a flip can fall between.
@@ -86,9 +87,13 @@ public final class JavaApplication {
                         Thread.sleep(PAUSE_MS);
                     }
                 }
+                committing = true;
                 producer.commitTransaction();
                 say("committed", number);
             } catch (ProducerFencedException fenced) {
+                if (!committing) {
+                    throw fenced;
+                }
                 say("unknown", number, fenced);
                 producer.close(Duration.ZERO);
                 producer = transactor();

@@ -182,6 +182,9 @@ class UnluckyProducersIT {
         assertThat(west.begin(idle, "idle", UNTOUCHED)).isEqualTo(Errors.NONE);
 
         assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(west.produce(UNTOUCHED, LATE, 0, 2).errorCode()).isEqualTo(Errors.INVALID_REQUIRED_ACKS.code());
+        assertThat(west.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        west.disconnect();
         assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 0)).isEqualTo(Errors.NONE);
         assertThat(westAsJava.produce(UNTOUCHED, idle, "idle", 1)).isEqualTo(Errors.NONE);
         assertThat(west.commit(idle, "idle", OLD_END)).isEqualTo(Errors.NONE);
