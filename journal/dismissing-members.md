@@ -25,6 +25,24 @@ region, and would be dismissed after all. So their sessions are shortened only w
 With the scripts that showed the faults, one run each on one broker a side: librdkafka and the paused and busy Java consumers skipped nothing, and a dead member's replacement read 2.1 s after the
 failover.
 
+## Kafka Streams died of being told twice
+
+`ExactlyOnceIT` failed once on a busy machine: a thread with `group.protocol=streams` died of "Consumer is not subscribed". The cause is a race in Kafka 4.4's client. A thread whose
+producer is fenced unsubscribes and subscribes again. `unsubscribe` may wait 100 ms before it runs the revocation callback. A heartbeat that is fenced in that time ends the wait,
+the callback runs in a later poll, and it clears the new subscription. On one cluster the two rarely meet. After a failover, the client's log showed them about 100 ms apart.
+
+Thirty-two threads with equal backoffs did not show it in two runs: in the one that was logged, the heartbeats came first, which is safe. With the consumers' backoffs spread from 100 ms to 1 s (`StreamsThreadsIT`) the first
+run did, and the log had "got fenced but it is already preparing to leave".
+
+| Option | Verdict |
+|---|---|
+| Take the tasks away with an empty assignment, then fence | Has no race, but a clean revocation keeps state stores that count lost transactions |
+| Never fence the heartbeat | An idle thread would never join again, nor redo what was lost |
+| Hold the producer's error until the heartbeat is fenced | Another broker gives that error, and does not know the producer's group |
+| Answer heartbeats with a retriable error for 5 s from the first, or from a refused commit | Chosen. A busy thread has left by then |
+
+The first three were weighed by reasoning. The race remains for a producer that first reaches the new writer just as the 5 s end. Only the client can close that.
+
 ## What no answer can do
 
 A member holds a partition, has never committed there, and is dismissed; or its whole group is newer than what crossed. It asks for its offset. The right answer is the

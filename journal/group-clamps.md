@@ -61,7 +61,13 @@ stored offset is the durable part: once it is past the cut, a new coordinator do
 | With none: refuse it until the connection reads the group or goes back | Chosen. The error is a dismissed member's |
 
 The price falls on a client that never reads its offsets, such as Flink's source: its commits fail, visibly, until someone resets its group. Ending the doubt at the next flip would spare it that, but a consumer that idles through a failover and its failback would then skip.
-A group with no offset is not doubted, or no such job could ever start. Release 0.2.1 lowered that commit for five minutes, so there this rule protects less.
+
+A group with no offset was at first not doubted, so that such a job could start. That protected less than release 0.2.1, and it is the very state of a group whose commits had not crossed yet.
+It is now doubted for 0.2.1's five minutes. Doubting it for good would lock out every new job that never reads its offsets. Three things had to go with that:
+
+- A refused member joins again, and with no offset `latest` skips. So a member's first commit stores the cut, and only its next is refused.
+- A producer's connection never reads the group, so a member's transaction without an epoch is believed once any connection has.
+- Kafka's tool is told that a new group does not exist, and then sets its offsets. That answer counts as having read the group.
 
 ## Groups without offsets
 

@@ -7,6 +7,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -395,6 +396,26 @@ class ConsumersIT {
             assertThat(commit(client, "app-assigned", version, 200, -1)).isEqualTo(Errors.NONE);
         }
         assertThat(west.offset("app-assigned", ORDERS)).isEqualTo(200);
+    }
+
+    @Test
+    @Order(11)
+    void aMembersStaleFirstCommitGivesItsGroupTheCutAndItsNextIsRefused() {
+        try (KafkaConsumer<String, String> member = west.consumer("group.id", "app-first");
+                KafkaConnection uninformed = connect(WEST, Node.CLIENTS)) {
+            member.subscribe(List.of(ORDERS.topic()));
+            poll(member, 1);
+            short version = ApiKeys.OFFSET_COMMIT.latestVersion();
+            var request = (OffsetCommitRequest)
+                    about("app-first").request(ApiKeys.OFFSET_COMMIT, version, Map.of("committed_offset", 150L));
+            request.data()
+                    .setMemberId(member.groupMetadata().memberId())
+                    .setGenerationIdOrMemberEpoch(member.groupMetadata().generationId());
+
+            assertThat(uninformed.exchange(request, LIMIT).errorCounts()).containsOnlyKeys(Errors.NONE);
+            assertThat(uninformed.exchange(request, LIMIT).errorCounts()).containsOnlyKeys(Errors.UNKNOWN_MEMBER_ID);
+        }
+        assertThat(west.offset("app-first", ORDERS)).isEqualTo(CUT);
     }
 
     @Test

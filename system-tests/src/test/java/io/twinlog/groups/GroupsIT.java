@@ -268,8 +268,6 @@ class GroupsIT {
     @Test
     @Order(10)
     void staleCommitsAreClampedOrRefusedAlsoByANewCoordinator() {
-        east.reset("late-no-epoch", LOSSY, 200);
-        east.reset("late-whole-no-epoch", LOSSY, 200);
         for (String group : List.of("late", "late-no-epoch", "late-whole", "late-whole-no-epoch")) {
             TopicPartition coordinator = east.coordinatorOf(group);
             int leader = east.describe(coordinator).leader().id();
@@ -288,7 +286,12 @@ class GroupsIT {
         assertThat(commitInTransaction("late-whole", stale)).isEqualTo(200);
         assertThatThrownBy(() -> commitInTransaction("late-whole-no-epoch", new OffsetAndMetadata(250)))
                 .isInstanceOf(CommitFailedException.class);
+        assertThat(east.offset("late-no-epoch", LOSSY)).isEqualTo(-1);
+        assertThat(east.offset("late-whole-no-epoch", LOSSY)).isEqualTo(-1);
 
+        east.reset("late-no-epoch", LOSSY, 200);
+        assertThatThrownBy(() -> commit(east, "late-no-epoch", new OffsetAndMetadata(250)))
+                .isInstanceOf(CommitFailedException.class);
         try (KafkaConsumer<String, String> resumed = east.consumer("group.id", "late-no-epoch")) {
             resumed.assign(List.of(LOSSY));
             var first = soon().until(() -> resumed.poll(Duration.ofMillis(50)), records -> !records.isEmpty())
@@ -298,6 +301,7 @@ class GroupsIT {
             resumed.commitSync(Map.of(LOSSY, new OffsetAndMetadata(250)));
         }
         assertThat(east.offset("late-no-epoch", LOSSY)).isEqualTo(250);
+        newGroupsCommitWithoutAnEpoch();
     }
 
     @Test
@@ -321,10 +325,41 @@ class GroupsIT {
 
         assertThat(commit(west, "later", new OffsetAndMetadata(250, Optional.of(epochBeforeFailover), "")))
                 .isEqualTo(200);
-        assertThatThrownBy(() -> commit(west, "behind", new OffsetAndMetadata(250)))
-                .isInstanceOf(CommitFailedException.class);
+        for (String group : List.of("behind", "later-no-epoch")) {
+            assertThatThrownBy(() -> commit(west, group, new OffsetAndMetadata(250)))
+                    .isInstanceOf(CommitFailedException.class);
+        }
+        assertThat(west.offset("later-no-epoch", LOSSY)).isEqualTo(-1);
         assertThat(commit(west, "slow", new OffsetAndMetadata(170, Optional.of(epochBeforeFailover), "")))
                 .isEqualTo(170);
+    }
+
+    /** A consumer that assigns, a member, a member's transaction, and a reset made as Kafka's tool makes it. */
+    private void newGroupsCommitWithoutAnEpoch() {
+        var offsets = Map.of(LOSSY, new OffsetAndMetadata(250));
+        try (KafkaConsumer<String, String> assigned = east.consumer("group.id", "new-assigned");
+                KafkaConsumer<String, String> member = east.consumer("group.id", "new-member");
+                KafkaConsumer<String, String> pipeline = east.consumer("group.id", "new-whole");
+                KafkaProducer<String, String> producer = east.producer("transactional.id", "new-whole")) {
+            assigned.assign(List.of(LOSSY));
+            member.subscribe(List.of(LOSSY.topic()));
+            pipeline.subscribe(List.of(LOSSY.topic()));
+            for (var consumer : List.of(assigned, member, pipeline)) {
+                soon().until(() -> !consumer.poll(Duration.ofMillis(50)).isEmpty());
+            }
+            assigned.commitSync(offsets);
+            member.commitSync(offsets);
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.sendOffsetsToTransaction(offsets, pipeline.groupMetadata());
+            producer.commitTransaction();
+        }
+        east.admin(admin -> {
+            assertThat(admin.describeConsumerGroups(List.of("new-reset")).all()).failsWithin(Clients.LIMIT);
+            return admin.alterConsumerGroupOffsets("new-reset", offsets).all();
+        });
+        Stream.of("new-assigned", "new-member", "new-whole", "new-reset")
+                .forEach(group -> east.awaitOffset(group, LOSSY, 250));
     }
 
     private long groupOffsetsAgeMs() {

@@ -13,7 +13,7 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
  *
  * @param memberEpoch the member's epoch or generation; negative if the committer is no member
  */
-record CommitRequest(String group, int memberEpoch, boolean transactional, List<Entry> entries) {
+record CommitRequest(String group, String memberId, int memberEpoch, boolean transactional, List<Entry> entries) {
     record Entry(Slot slot, Position position, Consumer<Position> lower) {}
 
     static CommitRequest of(OffsetCommitRequestData request) {
@@ -26,7 +26,7 @@ record CommitRequest(String group, int memberEpoch, boolean transactional, List<
                                 to -> each.setCommittedOffset(to.offset())
                                         .setCommittedLeaderEpoch(to.leaderEpoch())
                                         .setCommittedMetadata("")))));
-        return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), false, entries);
+        return new CommitRequest(request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), false, entries);
     }
 
     static CommitRequest of(TxnOffsetCommitRequestData request) {
@@ -39,7 +39,7 @@ record CommitRequest(String group, int memberEpoch, boolean transactional, List<
                                 to -> each.setCommittedOffset(to.offset())
                                         .setCommittedLeaderEpoch(to.leaderEpoch())
                                         .setCommittedMetadata("")))));
-        return new CommitRequest(request.groupId(), request.generationIdOrMemberEpoch(), true, entries);
+        return new CommitRequest(request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), true, entries);
     }
 
     boolean byMember() {

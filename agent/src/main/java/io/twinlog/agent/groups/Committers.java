@@ -37,7 +37,7 @@ final class Committers {
 
     private final Broker broker;
     private final Recent<Committer, Boolean> informed = new Recent<>(MAX_REMEMBERED);
-    private final Recent<Attempt, Long> refused = new Recent<>(MAX_REMEMBERED);
+    private final Recent<Attempt, Long> doubted = new Recent<>(MAX_REMEMBERED);
 
     Committers(Broker broker) {
         this.broker = broker;
@@ -52,22 +52,27 @@ final class Committers {
     }
 
     boolean isUpToDate(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
-        String reader = request.transactional() && !request.byMember() ? ANY_CONNECTION : connection;
+        boolean provenByEpoch = request.byMember() && entry.position().leaderEpoch() >= 0;
+        String reader = request.transactional() && !provenByEpoch ? ANY_CONNECTION : connection;
         if (informed.get(Committer.of(link, request.group(), reader)) != null) {
             return true;
         }
         // A consumer that finds the truncation goes back to the cut.
         Attempt attempt = new Attempt(Committer.of(link, request.group(), connection), entry.slot());
-        Long earlier = refused.get(attempt);
+        Long earlier = doubted.get(attempt);
         boolean wentBack = earlier != null && entry.position().offset() < earlier;
         if (wentBack) {
-            refused.put(attempt, Long.MAX_VALUE);
+            doubted.put(attempt, Long.MAX_VALUE);
         }
         return wentBack;
     }
 
-    void refused(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
-        refused.put(
+    boolean isDoubted(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
+        return doubted.get(new Attempt(Committer.of(link, request.group(), connection), entry.slot())) != null;
+    }
+
+    void doubt(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
+        doubted.put(
                 new Attempt(Committer.of(link, request.group(), connection), entry.slot()),
                 entry.position().offset());
     }
@@ -96,6 +101,8 @@ final class Committers {
         Map<String, Short> errors = new HashMap<>();
         if (response.data() instanceof DescribeGroupsResponseData classic) {
             classic.groups().forEach(group -> errors.put(group.groupId(), group.errorCode()));
+            // The last thing that Kafka's tool hears before it sets a new group's offsets.
+            errors.replaceAll((group, error) -> error == Errors.GROUP_ID_NOT_FOUND.code() ? Errors.NONE.code() : error);
         } else if (response.data() instanceof ConsumerGroupDescribeResponseData modern) {
             modern.groups().forEach(group -> errors.put(group.groupId(), group.errorCode()));
         } else if (response.data() instanceof StreamsGroupDescribeResponseData streams) {

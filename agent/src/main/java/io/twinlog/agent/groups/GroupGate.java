@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupGate {
     private final Broker broker;
     private final StaleCommits staleCommits;
+    private final DismissedThreads dismissedThreads = new DismissedThreads();
 
     GroupGate(Broker broker) {
         this.broker = broker;
@@ -80,6 +81,25 @@ final class GroupGate {
         }
     }
 
+    void heartbeat(GroupCoordinatorShard coordinator, String name, int memberEpoch, Group.GroupType type) {
+        if (memberEpoch == 0) {
+            join(coordinator, name);
+        } else {
+            member(coordinator, name, type);
+        }
+    }
+
+    void streamsMember(GroupCoordinatorShard coordinator, String name, String memberId, int memberEpoch) {
+        Shard shard = shard(coordinator, name);
+        if (shard != null
+                && memberEpoch > 0
+                && shard.access() == GroupAccess.OPEN
+                && dismissedThreads.mayBeLeaving(shard, name, memberId)) {
+            throw flipping(shard);
+        }
+        heartbeat(coordinator, name, memberEpoch, Group.GroupType.STREAMS);
+    }
+
     void shareMember(GroupCoordinatorShard coordinator, String name, boolean joins) {
         Shard shard = shard(coordinator, name);
         if (shard != null && shard.link().phase().writerSide() && ShareGroups.awaitsOffsets(shard, name)) {
@@ -108,6 +128,9 @@ final class GroupGate {
         Shard shard = served(coordinator, request.group());
         if (shard == null) {
             return;
+        }
+        if (request.byMember()) {
+            dismissedThreads.committing(shard, request.group(), request.memberId());
         }
         if (request.byMember() && shard.group(request.group()) == null) {
             throw notCarriedOver();

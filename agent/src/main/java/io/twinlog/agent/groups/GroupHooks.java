@@ -30,9 +30,9 @@ public final class GroupHooks {
 
     public static void member(GroupCoordinatorShard shard, Object request) {
         if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
-            heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.CONSUMER);
+            gate().heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.CONSUMER);
         } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
-            heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.STREAMS);
+            gate().streamsMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
         } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
             gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0);
         } else if (request instanceof HeartbeatRequestData heartbeat) {
@@ -43,14 +43,6 @@ public final class GroupHooks {
             gate().member(shard, sync.groupId(), null);
         } else {
             gate().member(shard, ((LeaveGroupRequestData) request).groupId(), null);
-        }
-    }
-
-    private static void heartbeat(GroupCoordinatorShard shard, String group, int memberEpoch, Group.GroupType type) {
-        if (memberEpoch == 0) {
-            gate().join(shard, group);
-        } else {
-            gate().member(shard, group, type);
         }
     }
 

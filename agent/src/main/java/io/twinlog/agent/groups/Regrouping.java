@@ -7,9 +7,6 @@ import org.apache.kafka.coordinator.group.Group;
 
 /** Lets groups form again without Kafka's usual waits, for a while after a failover. */
 final class Regrouping {
-    /** Kafka's default {@code max.poll.interval.ms}: a member that is busy comes back within it. */
-    private static final Duration WINDOW = Duration.ofMinutes(5);
-
     /** Outlasts the default heartbeat interval of either protocol. */
     private static final int SHORT_SESSION_MS = 5500;
 
@@ -25,13 +22,13 @@ final class Regrouping {
         if (failover == null || shard.access() != GroupAccess.OPEN) {
             return;
         }
-        long ageMs = System.currentTimeMillis() - failover.wallMillis();
+        long now = System.currentTimeMillis();
         Group group = shard.group(name);
         if (group == null || group.isEmpty()) {
-            if (ageMs < WINDOW.toMillis()) {
+            if (failover.isRecent(now)) {
                 shard.sessions().skipInitialDelay(name);
             }
-        } else if (ageMs < FIRST_SESSION.toMillis() && shard.slots(name).isEmpty()) {
+        } else if (now - failover.wallMillis() < FIRST_SESSION.toMillis() && shard.slots(name).isEmpty()) {
             // The failover kept these members. The newcomer may replace one that died with its region.
             shard.sessions().shorten(group, SHORT_SESSION_MS);
         }

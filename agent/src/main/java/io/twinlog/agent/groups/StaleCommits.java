@@ -38,6 +38,7 @@ final class StaleCommits {
             return;
         }
         List<BandEnds.Question> unknown = new ArrayList<>();
+        boolean recent = failover.isRecent(System.currentTimeMillis());
         List<Slot> refused = new ArrayList<>();
         for (CommitRequest.Entry entry : request.entries()) {
             PartitionId partition = shard.partition(entry.slot(), Commit.NO_TOPIC_ID);
@@ -48,15 +49,18 @@ final class StaleCommits {
             long stored = present == null ? -1 : present.offset();
             Position position = entry.position();
             boolean upToDate = committers.isUpToDate(shard.link(), connection, request, entry);
-            boolean believed = Verdict.isBelieved(position, stored, request.byMember(), upToDate);
+            boolean member = request.byMember() && !committers.isDoubted(shard.link(), connection, request, entry);
+            boolean believed = Verdict.isBelieved(position, stored, member, upToDate, recent);
             Position end = end(cuts, failover, partition, position.leaderEpoch(), believed, unknown);
             Verdict verdict = end == null
                     ? Verdict.STORE
-                    : Verdict.of(position, end.offset(), stored, request.byMember(), upToDate);
+                    : Verdict.of(position, end.offset(), stored, member, upToDate, recent);
+            if (verdict != Verdict.STORE && position.leaderEpoch() < 0) {
+                committers.doubt(shard.link(), connection, request, entry);
+            }
             if (end != null && verdict == Verdict.LOWER) {
                 lower(request, entry, end);
             } else if (verdict == Verdict.REFUSE) {
-                committers.refused(shard.link(), connection, request, entry);
                 refused.add(entry.slot());
             }
         }

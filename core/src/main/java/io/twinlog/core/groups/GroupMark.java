@@ -1,5 +1,6 @@
 package io.twinlog.core.groups;
 
+import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Internal;
@@ -34,7 +35,14 @@ public record GroupMark(
     record Versioned(int version) {}
 
     /** @param generation the one that it began */
-    public record Failover(int generation, long wallMillis) {}
+    public record Failover(int generation, long wallMillis) {
+        /** Kafka's default {@code max.poll.interval.ms}: a consumer that is busy comes back within it. */
+        private static final Duration RECENT = Duration.ofMinutes(5);
+
+        public boolean isRecent(long nowMillis) {
+            return nowMillis - wallMillis < RECENT.toMillis();
+        }
+    }
 
     public static String group(LinkSpec link) {
         return GROUP_PREFIX + link.id();

@@ -8,7 +8,7 @@ import io.twinlog.core.link.Position;
  */
 public enum Verdict {
     STORE,
-    /** Its own leader epoch shows that it counts lost records, so the cut is stored. */
+    /** The cut is stored: the commit's epoch shows that it counts lost records, or its group needs somewhere to resume. */
     LOWER,
     /** Nothing shows whether it counts lost records or new ones. */
     REFUSE;
@@ -18,16 +18,20 @@ public enum Verdict {
      * @param stored the group's present offset, or -1
      * @param member whether Kafka takes the sender for a member. A failover leaves none to a group that has offsets
      * @param upToDate whether the sender's connection has read the group here, or has gone back
+     * @param recent whether a consumer may still be working on a poll from before the failover
      */
-    public static Verdict of(Position committed, long end, long stored, boolean member, boolean upToDate) {
-        if (committed.offset() <= end || stored > end || isBelieved(committed, stored, member, upToDate)) {
+    public static Verdict of(
+            Position committed, long end, long stored, boolean member, boolean upToDate, boolean recent) {
+        if (committed.offset() <= end || stored > end || isBelieved(committed, stored, member, upToDate, recent)) {
             return STORE;
         }
-        return committed.leaderEpoch() >= 0 ? LOWER : REFUSE;
+        // A member that is refused joins again, and with no offset it would skip to the end.
+        return committed.leaderEpoch() >= 0 || member ? LOWER : REFUSE;
     }
 
-    /** Whether it is stored wherever the cut lies. Refusing first commits would keep some clients from ever starting. */
-    public static boolean isBelieved(Position committed, long stored, boolean member, boolean upToDate) {
-        return upToDate || (stored >= 0 ? member : committed.leaderEpoch() < 0);
+    /** Whether it is stored wherever the cut lies. Doubting first commits for good would keep some clients from starting. */
+    public static boolean isBelieved(
+            Position committed, long stored, boolean member, boolean upToDate, boolean recent) {
+        return upToDate || (stored >= 0 ? member : committed.leaderEpoch() < 0 && !recent);
     }
 }

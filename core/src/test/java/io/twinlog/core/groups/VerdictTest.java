@@ -13,23 +13,32 @@ class VerdictTest {
 
     @Test
     void aStrangerIsLoweredIfItsEpochShowsThatItIsStaleAndRefusedIfNothingDoes() {
-        assertThat(Verdict.of(OLD_EPOCH, CUT, CUT, false, false)).isEqualTo(Verdict.LOWER);
-        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false)).isEqualTo(Verdict.REFUSE);
-        assertThat(Verdict.of(new Position(CUT, -1), CUT, 5, false, false)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(OLD_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.LOWER);
+        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.REFUSE);
+        assertThat(Verdict.of(new Position(CUT, -1), CUT, 5, false, false, true)).isEqualTo(Verdict.STORE);
     }
 
     @Test
     void aMemberAConnectionThatIsUpToDateAndAGroupThatHasPassedTheCutAreBelievedWhateverTheirEpoch() {
         for (Position committed : List.of(OLD_EPOCH, NO_EPOCH)) {
-            assertThat(Verdict.of(committed, CUT, CUT, true, false)).isEqualTo(Verdict.STORE);
-            assertThat(Verdict.of(committed, CUT, CUT, false, true)).isEqualTo(Verdict.STORE);
-            assertThat(Verdict.of(committed, CUT, CUT + 1, false, false)).isEqualTo(Verdict.STORE);
+            assertThat(Verdict.of(committed, CUT, CUT, true, false, true)).isEqualTo(Verdict.STORE);
+            assertThat(Verdict.of(committed, CUT, CUT, false, true, true)).isEqualTo(Verdict.STORE);
+            assertThat(Verdict.of(committed, CUT, CUT + 1, false, false, true)).isEqualTo(Verdict.STORE);
         }
     }
 
     @Test
-    void aGroupsFirstCommitIsJudgedByItsEpochAlone() {
-        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, true, false)).isEqualTo(Verdict.LOWER);
-        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, false)).isEqualTo(Verdict.STORE);
+    void aFirstCommitWithAnOldEpochIsLoweredHoweverLate() {
+        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, true, false, true)).isEqualTo(Verdict.LOWER);
+        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, true, false, false)).isEqualTo(Verdict.LOWER);
+    }
+
+    @Test
+    void aFirstCommitWithoutAnEpochIsDoubtedUntilItsSenderIsUpToDateOrTheFailoverIsLongPast() {
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, false, true)).isEqualTo(Verdict.REFUSE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, true, false, true)).isEqualTo(Verdict.LOWER);
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, true, true)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, false, false)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false, false)).isEqualTo(Verdict.REFUSE);
     }
 }
