@@ -31,6 +31,10 @@ Logs lose only tails, so it is enough to note, for each producer and partition, 
 marker that late has lost something. This can refuse a transaction that never wrote to it, which is the safe direction. Version 1 has no such
 number, and stays a limit.
 
+A run on separate machines then exported an aborted version 1 transaction as committed. By the code, a log that loses its tail with the abort marker ends
+in records of the producer's one epoch, and the coordinator's last word was a later commit. So that word now counts only in version 2, and a log that ends below the cut
+saves no parts: the writer has their outcome. Such a log is also the only sign that tails were lost, and it makes `lost` incomplete.
+
 ## Compacted topics
 
 Kafka has no compare-and-set, and reading the keys before the write leaves a gap. So the replay reads the log again after its records

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.CommandRun;
@@ -57,6 +59,10 @@ class ReconciliationIT {
         east.create("large", Map.of("max.message.bytes", "50000000"), 101, 102);
         east.create("tight", Map.of("max.message.bytes", "2000"), 101, 102);
 
+        // Its abort crosses, and the power failure then takes that marker from the old writer.
+        try (var declined = east.begin("declined", "unsynced", "declined")) {
+            declined.abortTransaction();
+        }
         var torn = east.begin("torn", "debits", "torn");
         var crossed = east.begin("crossed", "debits", "crossed");
         Applications.send(crossed, "credits", "k", "crossed");
@@ -65,7 +71,7 @@ class ReconciliationIT {
         Applications.send(open, "results", "k", "open");
         await().atMost(LIMIT)
                 .ignoreExceptions()
-                .until(() -> west.logEnd("debits") == 3
+                .until(() -> west.logEnd("unsynced") == 2 && west.logEnd("debits") == 3
                         && west.logEnd("credits") == 1
                         && west.logEnd("fees") == 1
                         && west.logEnd("results") == 1);
@@ -105,7 +111,8 @@ class ReconciliationIT {
         for (JsonNode broker : sandbox.json().at("/clusters/east/brokers")) {
             Path segment = Path.of(broker.path("log_dir").asText(), "unsynced-0", "0".repeat(20) + ".log");
             if (Files.exists(segment)) {
-                Files.write(segment, new byte[0]);
+                byte[] log = Files.readAllBytes(segment);
+ Files.write(segment, Arrays.copyOf(log, 12 + ByteBuffer.wrap(log).getInt(8)));
             }
         }
     }
@@ -150,7 +157,7 @@ class ReconciliationIT {
     @Test
     @Order(2)
     void anExportHasEveryPartOfALostTransaction() {
-        List<JsonNode> records = lines(sandbox.run(EAST, "quarantine", "export", "--topic", "debits,credits,fees"));
+        List<JsonNode> records = lines(sandbox.run(EAST, "quarantine", "export", "--topic", "debits,credits,fees,unsynced"));
         assertThat(records)
                 .map(one -> String.join(
                         " ",
@@ -174,8 +181,10 @@ class ReconciliationIT {
     @Test
     @Order(3)
     void eitherClusterGivesTheSameAccount() {
-        JsonNode lost = sandbox.twinlog(WEST, "lost");
-        assertThat(sandbox.twinlog(EAST, "lost")).isEqualTo(lost);
+        JsonNode lost = sandbox.run(WEST, "lost").json();
+ assertThat(lost.path("complete").asBoolean()).isFalse();
+ assertThat(lost.path("unknown")).singleElement().asString().contains("such as unsynced-0");
+        assertThat(sandbox.run(EAST, "lost").json()).isEqualTo(lost);
         assertThat(lost.path("topics"))
                 .hasToString(
                         "{\"balances\":4,\"bulk\":300000,\"credits\":4,\"debits\":2,\"fees\":1,\"large\":1,\"saved\":1,\"tight\":1}");
@@ -320,7 +329,7 @@ class ReconciliationIT {
     }
 
     private static List<JsonNode> lines(CommandRun run) {
-        return run.orThrow()
+        return run
                 .stdout()
                 .lines()
                 .map(line -> Json.read(line, JsonNode.class))

@@ -22,6 +22,7 @@ final class Losses {
         CUT("cut", "Quarantined and dropped records beyond the recovery point"),
         SHORT("short", "Opened a copy that lacks records below the recovery point, or keys of a compacted log"),
         GAP("gap", "The writer deleted records before they were copied"),
+        UNSYNCED("unsynced", "Came back without the end of what it had written, so what that lost is not known"),
         RECOPY("recopy", "Began to copy again, since compaction had gone past what both sides share");
 
         private final String word;

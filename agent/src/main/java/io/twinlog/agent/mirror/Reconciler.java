@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.mirror.SourceLogs.SourceLog;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
@@ -82,7 +83,7 @@ final class Reconciler {
     }
 
     /** The part of the writer's log that earlier generations wrote, which can no longer grow. */
-    private static Lineage past(SourceLogs.SourceLog source, int generation) {
+    static Lineage past(SourceLogs.SourceLog source, int generation) {
         Lineage past = source.log().lineage().belowBand(generation);
         return source.cut() < 0 ? past : new Lineage(past.start(), Math.min(past.end(), source.cut()), past.eras());
     }

@@ -149,14 +149,13 @@ public final class ProducerNotes {
     private static Producer producer(TransactionMetadata entry, Map<String, Integer> lastCommits) {
         boolean committed =
                 entry.state() == TransactionState.PREPARE_COMMIT || entry.state() == TransactionState.COMPLETE_COMMIT;
-        int recordsEpoch =
-                entry.producerEpoch() - (entry.clientTransactionVersion().supportsEpochBump() ? 1 : 0);
+        boolean numbered = entry.clientTransactionVersion().supportsEpochBump();
         return new Producer(
                 entry.transactionalId(),
                 entry.producerId(),
                 entry.prevProducerId(),
                 entry.producerEpoch(),
-                committed ? recordsEpoch : -1,
+                committed && numbered ? entry.producerEpoch() - 1 : -1, committed && !numbered,
                 lastCommits);
     }
 }

@@ -141,6 +141,7 @@ record Failover(
         if (held.stream().anyMatch(range -> range.saved().transactions() == null)) {
             unknown.add("release 0.2 saved these records, without what their transactions wrote before the cut");
         }
+        deposed.lostTails(link.name(), generation).ifPresent(unknown::add);
         checkKept(reported, held, unknown);
         return held;
     }

@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import java.util.ArrayList;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.report.Event;
@@ -26,6 +27,7 @@ final class LossTally {
     private final Map<String, Sender> senders = new TreeMap<>();
     private final Map<Fate, Long> fates = new EnumMap<>(Fate.class);
     private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
+    private final Set<String> doubtful = new TreeSet<>();
     private long uncommitted;
 
     private static final class Sender {
@@ -59,6 +61,9 @@ final class LossTally {
     boolean add(LostRecord record, Fate fate) {
         if (!record.tookEffect()) {
             uncommitted++;
+            if (LostRecord.OPEN.equals(record.transaction()) && mayHaveCommitted(Objects.requireNonNull(record.producerId()))) {
+                doubtful.add(record.sender());
+            }
             return false;
         }
         fates.merge(fate, 1L, Long::sum);
@@ -89,7 +94,15 @@ final class LossTally {
         return true;
     }
 
+    private boolean mayHaveCommitted(long producer) {
+        return failover.holders().stream()
+                .map(holder -> holder.producer(failover.link(), failover.generation(), producer))
+                .anyMatch(known -> known != null && known.committedUnnumbered());
+    }
+
     LossReport report() {
+        List<String> unknown = new ArrayList<>(failover.unknown());
+        doubtful.forEach(sender -> unknown.add("records of " + sender + " that the export calls open may have committed"));
         Event event = failover.event();
         FlipReport flip = event == null ? null : event.report();
         LossWindow window = flip == null ? null : flip.lossWindow();
@@ -97,8 +110,8 @@ final class LossTally {
         return new LossReport(
                 failover.link(),
                 failover.generation(),
-                failover.unknown().isEmpty(),
-                failover.unknown(),
+                unknown.isEmpty(),
+                unknown,
                 new LossReport.Window(
                         window == null ? null : window.fromMs(),
                         window == null ? null : window.untilMs(),

@@ -46,6 +46,10 @@ final class Selection {
             }
         }
         checkNames(holdings, links);
+        for (Link link : links) {
+            holdings.lostTails(link.name(), generation == null ? link.generation() : generation)
+                    .ifPresent(reason -> output.progress("This is not all that was lost: " + reason + "."));
+        }
         if (chosen.isEmpty()) {
             output.progress("No such range is in this cluster's quarantine"
                     + (holdings.events().stream().anyMatch(event -> event.kind().equals("purge"))

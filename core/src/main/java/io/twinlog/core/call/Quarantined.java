@@ -129,6 +129,8 @@ public interface Quarantined {
     /**
      * @param epoch the latest that its coordinator knew of
      * @param committedEpoch the producer epoch of its last transaction's records if that committed, or else -1
+     * @param committedUnnumbered whether its last transaction committed in version 1. Records without a marker may then
+     *     be that one's, or an earlier one's whose marker a power failure took, so no epoch is given.
      * @param lastCommits by topic-partition, the epoch of the last commit marker due there, in transaction version 2
      */
     record Producer(
@@ -136,7 +138,7 @@ public interface Quarantined {
             long id,
             long previousId,
             int epoch,
-            int committedEpoch,
+            int committedEpoch, boolean committedUnnumbered,
             Map<String, Integer> lastCommits) {}
 
     /** The producers whose lost transactions are no longer whole, since a range was purged. */
