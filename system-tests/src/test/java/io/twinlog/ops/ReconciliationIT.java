@@ -6,17 +6,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,8 @@ class ReconciliationIT {
         Applications.send(open, "results", "k", "open");
         await().atMost(LIMIT)
                 .ignoreExceptions()
-                .until(() -> west.logEnd("unsynced") == 2 && west.logEnd("debits") == 3
+                .until(() -> west.logEnd("unsynced") == 2
+                        && west.logEnd("debits") == 3
                         && west.logEnd("credits") == 1
                         && west.logEnd("fees") == 1
                         && west.logEnd("results") == 1);
@@ -112,7 +113,8 @@ class ReconciliationIT {
             Path segment = Path.of(broker.path("log_dir").asText(), "unsynced-0", "0".repeat(20) + ".log");
             if (Files.exists(segment)) {
                 byte[] log = Files.readAllBytes(segment);
- Files.write(segment, Arrays.copyOf(log, 12 + ByteBuffer.wrap(log).getInt(8)));
+                Files.write(
+                        segment, Arrays.copyOf(log, 12 + ByteBuffer.wrap(log).getInt(8)));
             }
         }
     }
@@ -157,7 +159,8 @@ class ReconciliationIT {
     @Test
     @Order(2)
     void anExportHasEveryPartOfALostTransaction() {
-        List<JsonNode> records = lines(sandbox.run(EAST, "quarantine", "export", "--topic", "debits,credits,fees,unsynced"));
+        List<JsonNode> records =
+                lines(sandbox.run(EAST, "quarantine", "export", "--topic", "debits,credits,fees,unsynced"));
         assertThat(records)
                 .map(one -> String.join(
                         " ",
@@ -182,8 +185,8 @@ class ReconciliationIT {
     @Order(3)
     void eitherClusterGivesTheSameAccount() {
         JsonNode lost = sandbox.run(WEST, "lost").json();
- assertThat(lost.path("complete").asBoolean()).isFalse();
- assertThat(lost.path("unknown")).singleElement().asString().contains("such as unsynced-0");
+        assertThat(lost.path("complete").asBoolean()).isFalse();
+        assertThat(lost.path("unknown")).singleElement().asString().contains("such as unsynced-0");
         assertThat(sandbox.run(EAST, "lost").json()).isEqualTo(lost);
         assertThat(lost.path("topics"))
                 .hasToString(
@@ -329,11 +332,7 @@ class ReconciliationIT {
     }
 
     private static List<JsonNode> lines(CommandRun run) {
-        return run
-                .stdout()
-                .lines()
-                .map(line -> Json.read(line, JsonNode.class))
-                .toList();
+        return run.stdout().lines().map(line -> Json.read(line, JsonNode.class)).toList();
     }
 
     private static String value(JsonNode record) {

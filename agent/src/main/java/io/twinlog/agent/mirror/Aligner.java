@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.mirror.SourceLogs.SourceLog;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.core.Futures;
@@ -341,14 +340,20 @@ final class Aligner {
         return plan.copy().shadow == null
                 && order != null
                 && order.kind() == FlipReport.Kind.REJOIN
-                && plan.own().end() < Reconciler.past(plan.source(), link.generation()).end();
+                && plan.own().end()
+                        < Reconciler.past(plan.source(), link.generation()).end();
     }
 
     /** A log that drops nothing can still hold a part of a lost transaction. */
     private List<Plan> withLostCommitsSaved(Link link, List<Plan> plans) {
         List<Suffix> unsynced = plans.stream()
                 .filter(plan -> lostItsTail(link, plan))
-                .map(plan -> plan.copy().leader.range(plan.own().end(), Reconciler.past(plan.source(), link.generation()).end()))
+                .map(plan -> plan.copy()
+                        .leader
+                        .range(
+                                plan.own().end(),
+                                Reconciler.past(plan.source(), link.generation())
+                                        .end()))
                 .toList();
         if (!unsynced.isEmpty()) {
             Futures.await(Losses.record(broker, link, Losses.Kind.UNSYNCED, unsynced, List.of()));
@@ -356,7 +361,8 @@ final class Aligner {
         Quarantine quarantine = broker.service(Quarantine.class);
         Map<Boolean, List<Plan>> holds = plans.stream()
                 .collect(Collectors.partitioningBy(plan -> plan.copy().shadow == null
-                        && !lostItsTail(link, plan) && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
+                        && !lostItsTail(link, plan)
+                        && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
         List<Plan> saved = inParallel(
                 holds.getOrDefault(true, List.of()),
                 broker.service(Mirror.class).saves,

@@ -155,7 +155,8 @@ public final class ProducerNotes {
                 entry.producerId(),
                 entry.prevProducerId(),
                 entry.producerEpoch(),
-                committed && numbered ? entry.producerEpoch() - 1 : -1, committed && !numbered,
+                committed && numbered ? entry.producerEpoch() - 1 : -1,
+                committed && !numbered,
                 lastCommits);
     }
 }

@@ -1,12 +1,8 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.producer.Producer;
-import java.util.Set;
-import io.twinlog.cli.Text;
-import java.util.TreeSet;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
+import io.twinlog.cli.Text;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
@@ -21,7 +17,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +92,9 @@ final class Holdings {
     /** The partitions in which this old writer came back with less than had crossed, as after a power failure. */
     Set<String> unsynced(String name, int generation) {
         return events().stream()
-                .filter(event -> event.kind().equals("unsynced") && event.link().equals(name) && event.generation() == generation)
+                .filter(event -> event.kind().equals("unsynced")
+                        && event.link().equals(name)
+                        && event.generation() == generation)
                 .flatMap(event -> event.ranges().stream())
                 .map(range -> range.topic() + "-" + range.partition())
                 .collect(Collectors.toCollection(TreeSet::new));
@@ -104,9 +105,12 @@ final class Holdings {
         Set<String> partitions = unsynced(name, generation);
         return partitions.isEmpty()
                 ? Optional.empty()
-                : Optional.of(("the old writer lost the end of its logs, as in a power failure (seen in %s, such as %s),"
-                                + " so records are gone that neither cluster can list; only their producers know them")
-                        .formatted(Text.count(partitions.size(), "partition"), partitions.iterator().next()));
+                : Optional.of(
+                        ("the old writer lost the end of its logs, as in a power failure (seen in %s, such as %s),"
+                                        + " so records are gone that neither cluster can list; only their producers know them")
+                                .formatted(
+                                        Text.count(partitions.size(), "partition"),
+                                        partitions.iterator().next()));
     }
 
     /** What a rejoin noted of a producer, also under the ID that it had before. */

@@ -1,11 +1,11 @@
 package io.twinlog.cli.quarantine;
 
-import java.util.ArrayList;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.LossWindow;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +61,8 @@ final class LossTally {
     boolean add(LostRecord record, Fate fate) {
         if (!record.tookEffect()) {
             uncommitted++;
-            if (LostRecord.OPEN.equals(record.transaction()) && mayHaveCommitted(Objects.requireNonNull(record.producerId()))) {
+            if (LostRecord.OPEN.equals(record.transaction())
+                    && mayHaveCommitted(Objects.requireNonNull(record.producerId()))) {
                 doubtful.add(record.sender());
             }
             return false;
@@ -102,7 +103,8 @@ final class LossTally {
 
     LossReport report() {
         List<String> unknown = new ArrayList<>(failover.unknown());
-        doubtful.forEach(sender -> unknown.add("records of " + sender + " that the export calls open may have committed"));
+        doubtful.forEach(
+                sender -> unknown.add("records of " + sender + " that the export calls open may have committed"));
         Event event = failover.event();
         FlipReport flip = event == null ? null : event.report();
         LossWindow window = flip == null ? null : flip.lossWindow();

@@ -1,6 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import org.apache.kafka.clients.producer.Producer;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.util.Collections;
@@ -144,17 +143,22 @@ final class LostTransactions {
                     ? Optional.of("it may have ended in another partition")
                     : Optional.empty();
         }
-        return lostTail(unit, holder.producer(unit.key.link(), unit.key.generation(), producer), !holder.unsynced(unit.key.link(), unit.key.generation()).isEmpty());
+        return lostTail(
+                unit,
+                holder.producer(unit.key.link(), unit.key.generation(), producer),
+                !holder.unsynced(unit.key.link(), unit.key.generation()).isEmpty());
     }
 
     /** A log that has a later marker of the producer has all that the producer wrote before. */
     private Optional<String> lostTail(Unit unit, Quarantined.@Nullable Producer known, boolean logsLostTails) {
         int epoch = unit.key.producerEpoch();
         if (units.containsKey(unit.key.with(LostRecord.OPEN))) {
-            return Optional.of("a partition has records of its producer's epoch without a marker, which may be its own");
+            return Optional.of(
+                    "a partition has records of its producer's epoch without a marker, which may be its own");
         }
         if (!unit.ownEpoch && logsLostTails) {
-            return Optional.of("the old writer lost the end of some logs, and transaction version 1 does not show what was there");
+            return Optional.of(
+                    "the old writer lost the end of some logs, and transaction version 1 does not show what was there");
         }
         if (unit.ownEpoch && (known == null || (known.id() == unit.key.producerId() && known.epoch() <= epoch))) {
             return Optional.of("the old writer's coordinator had lost the list of its partitions");

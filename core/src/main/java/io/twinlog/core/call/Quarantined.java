@@ -138,7 +138,8 @@ public interface Quarantined {
             long id,
             long previousId,
             int epoch,
-            int committedEpoch, boolean committedUnnumbered,
+            int committedEpoch,
+            boolean committedUnnumbered,
             Map<String, Integer> lastCommits) {}
 
     /** The producers whose lost transactions are no longer whole, since a range was purged. */
