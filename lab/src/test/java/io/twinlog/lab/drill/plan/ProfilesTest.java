@@ -34,10 +34,10 @@ class ProfilesTest {
 
     @Test
     void theSeedChoosesAmongStepsAndRoundsRepeatThem() {
-        assertThat(LongStream.range(0, 100)
+        assertThat(LongStream.range(0, 300)
                         .mapToObj(seed -> Profiles.load("chaos", seed).steps())
                         .distinct())
-                .hasSize(6);
+                .hasSize(12);
         assertThat(Profiles.load("fifty-flips").steps())
                 .filteredOn(step -> step != Step.REJOIN)
                 .hasSize(50);
