@@ -39,6 +39,9 @@ Wrong turns: the first guard for the overtaken flush compared with the recovery 
 follower that had an open transaction below its leader's start only moved the stuck transaction to another replica. That remains a limit, since no replica can
 be told to forget a transaction without a marker.
 
+Of seeds 0 to 35,999, three then failed, all after a restore with a hole in the standby's compacted copy where the logs are compared. Taking such a hole
+for a difference, if the writer has gone back to an epoch that the standby holds, mended one. The other two are open.
+
 ## Whether it sees
 
 Each fix was taken out alone, and seeds were run from 0 until one failed, or to 2,500. With every fix in, those seeds pass. That check matters: one

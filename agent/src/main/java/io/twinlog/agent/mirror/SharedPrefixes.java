@@ -39,7 +39,7 @@ final class SharedPrefixes {
         for (Map.Entry<T, Sources.Route> asked : routes.entrySet()) {
             SourceLog source = logs.get(index);
             UnifiedLog log = asker.apply(asked.getKey()).log();
-            Bisection bisection = source == null ? null : contradiction(log, source);
+            Bisection bisection = source == null ? null : contradiction(log, source, asked.getValue().sourceEpoch());
             if (source != null && bisection != null) {
                 searches.add(new Search(index, source, asked.getValue(), log, bisection));
             }
@@ -58,14 +58,18 @@ final class SharedPrefixes {
         return new SourceLogs.Described(described.state(), logs, described.stamp());
     }
 
-    private static @Nullable Bisection contradiction(UnifiedLog log, SourceLog source) {
+    private static @Nullable Bisection contradiction(UnifiedLog log, SourceLog source, int sourceEpoch) {
         Lineage own = Logs.lineage(log);
         long last = own.sharedEnd(source.log().lineage()) - 1;
         BatchId theirs = source.lastShared();
         BatchId ours = theirs != null && theirs.holds(last) ? BatchHeaders.idAt(log, last) : null;
-        return theirs == null || ours == null || ours.matches(theirs)
-                ? null
-                : new Bisection(Math.max(own.start(), source.log().lineage().start()), ours);
+        long start = Math.max(own.start(), source.log().lineage().start());
+        if (theirs != null && ours != null) {
+            return ours.matches(theirs) ? null : new Bisection(start, ours.baseOffset());
+        }
+        // Compaction has left nothing to compare. Epochs will do, unless the source has gone back to one that is here.
+        boolean reused = last + 1 < own.end() && own.position(own.end()).leaderEpoch() >= sourceEpoch;
+        return reused && log.config().compact && last >= start ? new Bisection(start, last) : null;
     }
 
     private static void halve(Broker broker, LinkSpec link, List<Search> open) {

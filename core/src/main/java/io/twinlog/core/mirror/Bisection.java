@@ -8,8 +8,8 @@ public final class Bisection {
     private long differsFrom;
 
     /** @param start the first offset that both logs have */
-    public Bisection(long start, BatchId differing) {
-        differsFrom = differing.baseOffset();
+    public Bisection(long start, long differsFrom) {
+        this.differsFrom = differsFrom;
         sharedBelow = Math.min(start, differsFrom);
     }
 

@@ -18,7 +18,7 @@ class BisectionTest {
             List<BatchId> own = extended(shared, 1 + random.nextInt(50), 1, random);
             List<BatchId> other = extended(shared, 300, 2, random);
 
-            Bisection search = new Bisection(0, own.get(own.size() - 1));
+            Bisection search = new Bisection(0, own.get(own.size() - 1).baseOffset());
             int probes = 0;
             for (; !search.isDone(); probes++) {
                 search.compare(at(own, search.probe()), at(other, search.probe()));
