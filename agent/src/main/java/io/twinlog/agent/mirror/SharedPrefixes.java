@@ -39,7 +39,9 @@ final class SharedPrefixes {
         for (Map.Entry<T, Sources.Route> asked : routes.entrySet()) {
             SourceLog source = logs.get(index);
             UnifiedLog log = asker.apply(asked.getKey()).log();
-            Bisection bisection = source == null ? null : contradiction(log, source, asked.getValue().sourceEpoch());
+            Bisection bisection = source == null
+                    ? null
+                    : contradiction(log, source, asked.getValue().sourceEpoch());
             if (source != null && bisection != null) {
                 searches.add(new Search(index, source, asked.getValue(), log, bisection));
             }
