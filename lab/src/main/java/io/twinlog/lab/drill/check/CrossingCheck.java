@@ -2,6 +2,7 @@ package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.check.TransactionCheck.describeEnd;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Failed;
@@ -17,6 +18,10 @@ import java.util.Set;
 final class CrossingCheck implements Check {
     private final Evidence evidence;
     private final Timeline timeline;
+
+    /** Of transactors, which flush before they choose to abort. A pipeline's rebalance fails its sends too. */
+    private final Set<Long> withFailedSend = ConcurrentHashMap.newKeySet();
+
     private final Set<Long> inDoubt = new HashSet<>();
 
     CrossingCheck(Evidence evidence) {
@@ -26,6 +31,9 @@ final class CrossingCheck implements Check {
 
     @Override
     public void examine(PartitionHistory partition) {
+        partition.sent.values().stream()
+                .filter(sent -> !sent.acknowledged() && Client.ownerOf(sent.id()).role() == Client.Role.TRANSACTOR)
+                .forEach(sent -> withFailedSend.add(sent.transaction()));
         for (Flip flip : timeline.flips()) {
             Set<Long> aborted = flip.aborted().getOrDefault(partition.number, Set.of());
             if (!flip.failover() && !aborted.isEmpty()) {
@@ -37,7 +45,7 @@ final class CrossingCheck implements Check {
     @Override
     public void conclude() {
         for (Ended end : evidence.ended().values()) {
-            if (end.outcome() == Outcome.REFUSED && !hasAnotherCause(end)) {
+            if ((end.outcome() == Outcome.REFUSED || withFailedSend.contains(end.transaction())) && !hasAnotherCause(end)) {
                 during(end, false)
                         .ifPresent(flip -> evidence.findings()
                                 .add(Rule.OPEN_TRANSACTION_GOES_ON, describeEnd(end) + " met " + flip.describe()));

@@ -338,6 +338,43 @@ class CheckerTest {
     }
 
     @Test
+    void p5CatchesASendThatASwitchoverFails() throws IOException {
+        story.step = Step.SWITCHOVER;
+        story.aborted.clear();
+        story.retell(new Ended(Story.OPEN, 3, Outcome.ABORTED, us(38), us(41), us(46)));
+        assertThat(story.check().violations())
+                .noneMatch(violation -> violation.rule().equals(Rule.OPEN_TRANSACTION_GOES_ON.toString()));
+
+        story.events.add(new Sent(DEBITS, Story.TRANSACTOR.id(99), Story.OPEN, 1, false, -1, us(40.5), us(41)));
+        assertBroken(Rule.OPEN_TRANSACTION_GOES_ON, "transactor-0#2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, UNKNOWN, FAILOVER, 39, 1, 0",
+        "1, UNKNOWN, FAILOVER, 39, 2, 1",
+        "2, UNKNOWN, FAILOVER, 39, 1, 1",
+        "1, ABORTED, FAILOVER, 39, 1, 1",
+        "1, UNKNOWN, SWITCHOVER, 39, 1, 1",
+        "1, UNKNOWN, FAILOVER, 45.5, 1, 1"
+    })
+    void onlyAFirstProtocolsCommitAcrossAFailoverExcusesOneFence(
+            int transactor, Outcome outcome, Step step, double began, int fences, long unexcused) throws IOException {
+        Client client = new Client(Role.TRANSACTOR, transactor);
+        story.step = step;
+        story.events.add(new Ended(client.id(1), 0, outcome, us(began), us(began), us(46)));
+        for (int fence = 0; fence < fences; fence++) {
+            story.events.add(new Failed(client, "org.apache.kafka.common.errors.ProducerFencedException", us(47 + fence)));
+        }
+
+        assertThat(story.check().violations().stream()
+                        .filter(violation -> violation.rule().equals(Rule.NO_FATAL_ERROR.toString()))
+                        .mapToLong(Violation::count)
+                        .sum())
+                .isEqualTo(unexcused);
+    }
+
+    @Test
     void p5CatchesATransactionThatCommitsAcrossTheCut() throws IOException {
         story.retell(new Ended(Story.KEPT, 2, Outcome.COMMITTED, us(20), us(46), us(46)));
         assertBroken(Rule.OPEN_TRANSACTION_ABORTED, "transactor-0#1");
