@@ -64,7 +64,10 @@ The first run of all libraries together failed for kafkajs, kafka-python and aio
 | kafkajs stored a record twice, also as an idempotent producer | Two of six did | A send fails at its first broker's error, and the retry numbers the parts that were still on their way anew |
 | A kafkajs commit failed in a switchover's pause | One of six failed when the preferred leaders were elected | It tries EndTxn once |
 
-So their applications got a deadline and a new producer (for aiokafka a thread's, since `asyncio.wait_for` once returned only when the dead region was back), and kafkajs writes one partition at a time. The test allows kafkajs and kafka-python one unknown outcome at a switchover, and no abort.
+So their applications got a deadline and a new producer, and kafkajs writes one partition at a time. The test allows kafkajs and kafka-python one unknown outcome at a switchover, and no abort.
+
+One failure was Twinlog's. aiokafka's new producer could not start while the old region was dead, in two runs of three. I first blamed the deadline. But the writer lists one dead broker as a last
+resort, and aiokafka's start picks one broker, much the same throughout a process, and gives up if it is dead. It asks with Metadata version 0, so the writer's answer to that version now lists only its own brokers.
 
 Reading kafka-python also showed a mistake. Every library but Java's had been given `UNKNOWN_PRODUCER_ID` for a write, to make it ask for a new ID. kafka-python drops that batch and goes on to
 commit. Only librdkafka gets it now.

@@ -41,7 +41,7 @@ async def transfer(producer: Any, name: str, number: int) -> tuple[object, ...]:
 
 
 def transact(name: str, settings: Settings) -> None:
-    """The library never gives up on a dead coordinator, nor always lets itself be cancelled. So its loop is dropped."""
+    """The library never gives up on a dead coordinator, so a producer that is stuck is dropped with its loop."""
     numbers = count()
     while True:
         loop = asyncio.new_event_loop()
