@@ -2,7 +2,6 @@ package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.check.TransactionCheck.describeEnd;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Failed;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** P5: a switchover costs no transaction, and a failover leaves at most a commit's outcome unknown. */
 final class CrossingCheck implements Check {
@@ -32,7 +32,8 @@ final class CrossingCheck implements Check {
     @Override
     public void examine(PartitionHistory partition) {
         partition.sent.values().stream()
-                .filter(sent -> !sent.acknowledged() && Client.ownerOf(sent.id()).role() == Client.Role.TRANSACTOR)
+                .filter(sent ->
+                        !sent.acknowledged() && Client.ownerOf(sent.id()).role() == Client.Role.TRANSACTOR)
                 .forEach(sent -> withFailedSend.add(sent.transaction()));
         for (Flip flip : timeline.flips()) {
             Set<Long> aborted = flip.aborted().getOrDefault(partition.number, Set.of());
@@ -45,7 +46,8 @@ final class CrossingCheck implements Check {
     @Override
     public void conclude() {
         for (Ended end : evidence.ended().values()) {
-            if ((end.outcome() == Outcome.REFUSED || withFailedSend.contains(end.transaction())) && !hasAnotherCause(end)) {
+            if ((end.outcome() == Outcome.REFUSED || withFailedSend.contains(end.transaction()))
+                    && !hasAnotherCause(end)) {
                 during(end, false)
                         .ifPresent(flip -> evidence.findings()
                                 .add(Rule.OPEN_TRANSACTION_GOES_ON, describeEnd(end) + " met " + flip.describe()));

@@ -364,7 +364,8 @@ class CheckerTest {
         story.step = step;
         story.events.add(new Ended(client.id(1), 0, outcome, us(began), us(began), us(46)));
         for (int fence = 0; fence < fences; fence++) {
-            story.events.add(new Failed(client, "org.apache.kafka.common.errors.ProducerFencedException", us(47 + fence)));
+            story.events.add(
+                    new Failed(client, "org.apache.kafka.common.errors.ProducerFencedException", us(47 + fence)));
         }
 
         assertThat(story.check().violations().stream()
