@@ -61,6 +61,7 @@ The first run of all libraries together failed for kafkajs, kafka-python and aio
 | aiokafka waited 190 s after a failover, until the old region was back | Two of three producers stood still while their coordinator was dead | It forgets a coordinator only on an error code, never on a failed connection |
 | kafka-python's transaction never ended after a switchover with equal node IDs. Six more tries did not repeat it | Two of three stood still for good | A connection that fails just before a request drops the request |
 | A kafkajs consumer read 16 to 26 records again at a switchover | None after a death, but two of six once the preferred leaders were elected | It joins anew when its coordinator changes |
+| A kafka-python consumer read six records again at one switchover | Two of six read one to three again after a death | Not looked for |
 | kafkajs stored a record twice, also as an idempotent producer | Two of six did | A send fails at its first broker's error, and the retry numbers the parts that were still on their way anew |
 | A kafkajs commit failed in a switchover's pause | One of six failed when the preferred leaders were elected | It tries EndTxn once |
 

@@ -47,14 +47,9 @@ enum Client {
         return this == JAVA || this == JAVA_CONSUMER_PROTOCOL;
     }
 
-    /** The others may have to make a new producer whenever its coordinator changes, on stock Kafka too. */
+    /** When a coordinator changes, the others may need a new producer, or read again from their last commit, on stock Kafka too. */
     boolean followsItsCoordinator() {
         return this != KAFKAJS && this != KAFKA_PYTHON;
-    }
-
-    /** A kafkajs consumer joins anew when its coordinator changes, and resumes from its last commit. */
-    boolean keepsItsPosition() {
-        return this != KAFKAJS;
     }
 
     String application() {

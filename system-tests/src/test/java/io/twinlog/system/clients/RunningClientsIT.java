@@ -206,7 +206,7 @@ class RunningClientsIT {
 
         Set<Stored> seen = new HashSet<>();
         assertThat(application.lines("read"))
-                .filteredOn(line -> !seen.add(line.stored()) && client.keepsItsPosition())
+                .filteredOn(line -> !seen.add(line.stored()) && client.followsItsCoordinator())
                 .allMatch(line -> line.timeMs() > lineCutMs && line.timeMs() < failbackMs);
     }
 
