@@ -47,3 +47,16 @@ would grant themselves leases. The standby would have to store its request befor
 
 What was done instead: the fenced writer sends a digest of its catalog, which saves the standby's call back for it (two trips), and the coordinators settle on the final point
 while the leaders cut.
+
+## Measured
+
+`bench/Outages.java`: one producer, 2 x 3 brokers, 60 ms, an idle machine with 32 cores, three runs of each commit in turn. Times are in ms. The later commit has other work
+on the switchover too, so these are not the gains of single changes. What a 2 s lease costs a healthy writer under load was not measured.
+
+| | eb40e25 | a8e8ac7 |
+|---|---|---|
+| Write gap when the region is killed, 4 s lease | 3,995 to 4,326, with the command given at the moment of death | 4,137, 4,304, 4,268, with no command |
+| The same, 2 s lease | | 2,365, 2,278, 2,347 |
+| Write gap of the first switchover | 402, 425, 374 | 287, 275, 276 |
+| Of the next three | 240 to 389 | 198 to 228 |
+| `rejoin` given at once after a switchover, with its start | 4,014 to 4,068 | 705 to 913 |

@@ -33,6 +33,8 @@ the latest ticket, only after hearing the other cluster, and a failover already 
 the commit of a failover, a new link or the operator's word, and handed between brokers and controllers. No term is raised at arming, and nothing is stored.
 
 The price: a lone writer that restarts as a whole depends on the witness until its standby is back, where the first plan would have needed it only once.
+While the witness answers it costs no time, since the first lease comes before Kafka opens its listeners. Killing and starting all nodes of a lone writer stopped
+one producer for 12.3, 13.1 and 12.6 s at eb40e25, and for 12.7, 12.5 and 12.4 s at a8e8ac7 (`bench/Outages.java`, 2 x 3 brokers, 60 ms, an idle machine with 32 cores).
 
 Schedule 1 also needed the switchover to stay armed, and the witness never to have leases out to both clusters. Without that second rule the simulation
 gives two writers only with a fault made for it: both regions lose the witness, switch over, and the old writer is restored.

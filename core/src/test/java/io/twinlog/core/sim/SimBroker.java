@@ -7,7 +7,6 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseCalls;
@@ -206,7 +205,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
 
     @Override
     public int protocolWith(Link link) {
-        return ProtocolVersion.LATEST;
+        return world.protocol;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -50,6 +51,10 @@ final class World {
     final Set<Ticket> sealedEarly = new HashSet<>();
     boolean calm;
 
+    /** Below the latest, a switchover drains and hands over unarmed, as in the middle of an upgrade. */
+    int protocol = ProtocolVersion.LATEST;
+
+
     private boolean handoverIsFatal;
     private final Weakening weakening;
     private final Consumer<String> trace;
@@ -87,6 +92,7 @@ final class World {
     }
 
     Promises run() {
+        protocol -= random.nextInt(8) == 0 ? 1 : 0;
         begin();
         operator.start();
         clock.after(pick(0, 5000, 5000), faults::start);
