@@ -82,7 +82,7 @@ final class Reconciler {
     }
 
     /** The part of the writer's log that earlier generations wrote, which can no longer grow. */
-    private static Lineage past(SourceLogs.SourceLog source, int generation) {
+    static Lineage past(SourceLogs.SourceLog source, int generation) {
         Lineage past = source.log().lineage().belowBand(generation);
         return source.cut() < 0 ? past : new Lineage(past.start(), Math.min(past.end(), source.cut()), past.eras());
     }
