@@ -54,7 +54,6 @@ final class World {
     /** Below the latest, a switchover drains and hands over unarmed, as in the middle of an upgrade. */
     int protocol = ProtocolVersion.LATEST;
 
-
     private boolean handoverIsFatal;
     private final Weakening weakening;
     private final Consumer<String> trace;
