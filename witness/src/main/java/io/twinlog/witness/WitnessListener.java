@@ -1,31 +1,45 @@
 package io.twinlog.witness;
 
+import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
-import org.apache.hc.core5.http.ClassicHttpRequest;
-import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.EntityDetails;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpRequest;
 import org.apache.hc.core5.http.HttpStatus;
-import org.apache.hc.core5.http.impl.bootstrap.HttpServer;
-import org.apache.hc.core5.http.impl.bootstrap.ServerBootstrap;
-import org.apache.hc.core5.http.io.SocketConfig;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
-import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.http.Message;
+import org.apache.hc.core5.http.URIScheme;
+import org.apache.hc.core5.http.impl.bootstrap.AsyncServerBootstrap;
+import org.apache.hc.core5.http.impl.bootstrap.HttpAsyncServer;
+import org.apache.hc.core5.http.nio.AsyncRequestConsumer;
+import org.apache.hc.core5.http.nio.AsyncServerRequestHandler;
+import org.apache.hc.core5.http.nio.entity.BasicAsyncEntityConsumer;
+import org.apache.hc.core5.http.nio.entity.DiscardingEntityConsumer;
+import org.apache.hc.core5.http.nio.ssl.BasicServerTlsStrategy;
+import org.apache.hc.core5.http.nio.support.AsyncResponseBuilder;
+import org.apache.hc.core5.http.nio.support.BasicServerExchangeHandler;
+import org.apache.hc.core5.http.nio.support.BasicRequestConsumer;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.reactor.IOReactorConfig;
 import org.jspecify.annotations.Nullable;
 
-/** The witness's HTTP listener. It is not the JDK's, which asks the name server about each caller before it answers. */
-final class WitnessListener implements AutoCloseable {
+/**
+ * The witness's HTTP listener. It is not the JDK's, which asks the name server about each caller before it answers. It
+ * holds no thread for a connection, since every broker of both clusters keeps some open.
+ */
+final class WitnessListener implements AsyncServerRequestHandler<Message<HttpRequest, byte[]>>, AutoCloseable {
     private static final int MAX_BODY_BYTES = 4096;
-    private static final SocketConfig SOCKETS = SocketConfig.custom()
-            // A line that is cut would otherwise hold a thread for ever.
+    private static final IOReactorConfig SOCKETS = IOReactorConfig.custom()
+            .setIoThreadCount(4)
             .setSoTimeout(30, TimeUnit.SECONDS)
             .setSoReuseAddress(true)
             .setTcpNoDelay(true)
@@ -33,8 +47,10 @@ final class WitnessListener implements AutoCloseable {
             .build();
 
     private final Calls calls;
-    private final HttpServer server;
+    private final HttpAsyncServer server;
+    private final int port;
 
+    /** It must not block. */
     interface Calls {
         /** @param caller null without TLS */
         byte[] answer(@Nullable X509Certificate caller, byte[] request);
@@ -42,45 +58,57 @@ final class WitnessListener implements AutoCloseable {
 
     WitnessListener(InetSocketAddress bind, @Nullable SSLContext tls, Calls calls) {
         this.calls = calls;
-        server = ServerBootstrap.bootstrap()
-                .setLocalAddress(bind.getAddress())
-                .setListenerPort(bind.getPort())
+        AsyncServerBootstrap bootstrap = AsyncServerBootstrap.bootstrap()
+                .setIOReactorConfig(SOCKETS)
                 .setCanonicalHostName(bind.getHostString())
-                .setSocketConfig(SOCKETS)
-                .setSslContext(tls)
-                .setSslSetupHandler(parameters -> parameters.setNeedClientAuth(true))
-                .setRequestRouter((request, context) -> this::handle)
-                .create();
+                .setRequestRouter((request, context) -> () -> new BasicServerExchangeHandler<>(this));
+        if (tls != null) {
+            bootstrap.setTlsStrategy(
+                    new BasicServerTlsStrategy(tls, (endpoint, engine) -> engine.setNeedClientAuth(true), null));
+        }
+        server = bootstrap.create();
+        server.start();
         try {
-            server.start();
-        } catch (IOException e) {
+            var listening = server.listen(bind, tls == null ? URIScheme.HTTP : URIScheme.HTTPS);
+            port = ((InetSocketAddress) listening.get().getAddress()).getPort();
+        } catch (ExecutionException | InterruptedException e) {
+            server.close(CloseMode.IMMEDIATE);
             throw new Refusal("The witness cannot listen on " + bind.getHostString() + ":" + bind.getPort() + " ("
-                    + e.getMessage() + "); choose another address or port.");
+                    + Futures.message(e) + "); choose another address or port.");
         }
     }
 
     int port() {
-        return server.getLocalPort();
+        return port;
     }
 
-    private void handle(ClassicHttpRequest request, ClassicHttpResponse response, HttpContext context)
-            throws IOException {
-        if (request.getPath().startsWith("/health")) {
-            response.setEntity(new StringEntity("ok\n"));
-        } else if (request.getPath().equals(WitnessServer.CALL_PATH) && request.getEntity() != null) {
+    @Override
+    public AsyncRequestConsumer<Message<HttpRequest, byte[]>> prepare(
+            HttpRequest request, @Nullable EntityDetails body, HttpContext context) {
+        boolean fits = body != null && body.getContentLength() >= 0 && body.getContentLength() <= MAX_BODY_BYTES;
+        return new BasicRequestConsumer<>(fits ? new BasicAsyncEntityConsumer() : new DiscardingEntityConsumer<>());
+    }
+
+    @Override
+    public void handle(Message<HttpRequest, byte[]> request, ResponseTrigger trigger, HttpContext context)
+            throws HttpException, IOException {
+        String path = request.getHead().getPath();
+        AsyncResponseBuilder response = AsyncResponseBuilder.create(HttpStatus.SC_OK);
+        if (path.startsWith("/health")) {
+            response.setEntity("ok\n");
+        } else if (path.equals(WitnessServer.CALL_PATH) && request.getBody() != null) {
             SSLSession session = HttpCoreContext.cast(context).getSSLSession();
-            byte[] answer = calls.answer(
-                    session == null ? null : (X509Certificate) session.getPeerCertificates()[0],
-                    request.getEntity().getContent().readNBytes(MAX_BODY_BYTES));
-            response.setEntity(new ByteArrayEntity(answer, ContentType.APPLICATION_OCTET_STREAM));
+            X509Certificate caller = session == null ? null : (X509Certificate) session.getPeerCertificates()[0];
+            response.setEntity(calls.answer(caller, request.getBody()), ContentType.APPLICATION_OCTET_STREAM);
         } else {
-            response.setCode(HttpStatus.SC_NOT_FOUND);
+            response = AsyncResponseBuilder.create(HttpStatus.SC_BAD_REQUEST);
         }
+        trigger.submitResponse(response.build(), context);
     }
 
     /** Closes the open connections too. */
     @Override
     public void close() {
-        server.close(CloseMode.IMMEDIATE);
+        server.close(CloseMode.GRACEFUL);
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.Socket;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
@@ -71,6 +72,24 @@ class WitnessServerTest {
             assertThat(seal(client, second).boot()).isNotEqualTo(standing.boot());
             assertThatThrownBy(() -> WitnessServer.start(first.address(), Map::of))
                     .hasMessageContaining("cannot listen");
+        }
+    }
+
+    @Test
+    void answersWhileEveryBrokerOfTwoLargeClustersHoldsConnections() throws IOException {
+        List<Socket> idle = new ArrayList<>();
+        try (WitnessServer server = WitnessServer.start(LOOPBACK, Map::of)) {
+            while (idle.size() < 400) {
+                idle.add(new Socket(LOOPBACK.getAddress(), server.address().getPort()));
+            }
+
+            var answer = new WitnessClient(Map::of).call(new Address.Witness(server.url()), SEAL, Duration.ofSeconds(10));
+
+            assertThat(Futures.await(answer).floor()).isEqualTo(SEAL.floor());
+        } finally {
+            for (Socket socket : idle) {
+                socket.close();
+            }
         }
     }
 
