@@ -12,11 +12,16 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** P5: a switchover costs no transaction, and a failover leaves at most a commit's outcome unknown. */
 final class CrossingCheck implements Check {
     private final Evidence evidence;
     private final Timeline timeline;
+
+    /** Of transactors, which flush before they choose to abort. A pipeline's rebalance fails its sends too. */
+    private final Set<Long> withFailedSend = ConcurrentHashMap.newKeySet();
+
     private final Set<Long> inDoubt = new HashSet<>();
 
     CrossingCheck(Evidence evidence) {
@@ -26,6 +31,10 @@ final class CrossingCheck implements Check {
 
     @Override
     public void examine(PartitionHistory partition) {
+        partition.sent.values().stream()
+                .filter(sent ->
+                        !sent.acknowledged() && Client.ownerOf(sent.id()).role() == Client.Role.TRANSACTOR)
+                .forEach(sent -> withFailedSend.add(sent.transaction()));
         for (Flip flip : timeline.flips()) {
             Set<Long> aborted = flip.aborted().getOrDefault(partition.number, Set.of());
             if (!flip.failover() && !aborted.isEmpty()) {
@@ -37,7 +46,8 @@ final class CrossingCheck implements Check {
     @Override
     public void conclude() {
         for (Ended end : evidence.ended().values()) {
-            if (end.outcome() == Outcome.REFUSED && !hasAnotherCause(end)) {
+            if ((end.outcome() == Outcome.REFUSED || withFailedSend.contains(end.transaction()))
+                    && !hasAnotherCause(end)) {
                 during(end, false)
                         .ifPresent(flip -> evidence.findings()
                                 .add(Rule.OPEN_TRANSACTION_GOES_ON, describeEnd(end) + " met " + flip.describe()));
