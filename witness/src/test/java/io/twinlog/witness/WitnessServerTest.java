@@ -3,7 +3,6 @@ package io.twinlog.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.Socket;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -83,7 +83,8 @@ class WitnessServerTest {
                 idle.add(new Socket(LOOPBACK.getAddress(), server.address().getPort()));
             }
 
-            var answer = new WitnessClient(Map::of).call(new Address.Witness(server.url()), SEAL, Duration.ofSeconds(10));
+            var answer =
+                    new WitnessClient(Map::of).call(new Address.Witness(server.url()), SEAL, Duration.ofSeconds(10));
 
             assertThat(Futures.await(answer).floor()).isEqualTo(SEAL.floor());
         } finally {
