@@ -45,6 +45,9 @@ The simulated operator now acts on the remedies in `status` and on the refusals,
 reading had not: a deletion under way whose standby was then installed under a new ID (5 seeds), and a restored standby whose peer was rejoining a later
 generation (1 seed), where "restart the witness" could not help because the peer told it again.
 
+Seed 4011921 gave two writers: one cluster took over and deleted its link, and the other, still unaware, was told to replace its standby. A replacement now needs
+a closed cluster, or the operator's word.
+
 A deposed writer that takes over skips to a later generation of its own parity, so no restore makes both clusters write the same one. A standby cannot
 skip, since its cut needs the recovery point of its own generation. So when both regions are restored, the way on is to restart the witness.
 

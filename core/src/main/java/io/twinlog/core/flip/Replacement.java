@@ -94,7 +94,14 @@ final class Replacement {
         String summary = "Cluster " + spec.peerClusterId() + " replaced the lost standby, ordered by " + orderedBy
                 + (call.vouchPeerDead() ? ", who vouched that the old one was dead." : ".");
         return site.call(standby, new Serving.AwaitLinks(shared), Site.LONG)
-                .thenCompose(closed -> LinkCreation.fit(site, peers, spec, theirs))
+                .thenCompose(serving -> {
+                    if (!serving.closed() && !call.vouchPeerDead()) {
+                        throw new Refusal("The other cluster lacks link '" + link.name() + "' but is open, so it may have "
+                                + "taken over and deleted it. If it is certain to take no writes, run "
+                                + "'twinlog link replace-standby --vouch-peer-dead'.");
+                    }
+                    return LinkCreation.fit(site, peers, spec, theirs);
+                })
                 .thenCompose(fit -> prepare(link, standby, fit))
                 .thenCompose(prepared -> site.commit(
                         Transitions.replaceStandby(
