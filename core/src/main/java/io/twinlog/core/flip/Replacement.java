@@ -96,9 +96,10 @@ final class Replacement {
         return site.call(standby, new Serving.AwaitLinks(shared), Site.LONG)
                 .thenCompose(serving -> {
                     if (!serving.closed() && !call.vouchPeerDead()) {
-                        throw new Refusal("The other cluster lacks link '" + link.name() + "' but is open, so it may have "
-                                + "taken over and deleted it. If it is certain to take no writes, run "
-                                + "'twinlog link replace-standby --vouch-peer-dead'.");
+                        throw new Refusal(
+                                "The other cluster lacks link '" + link.name() + "' but is open, so it may have "
+                                        + "taken over and deleted it. If it is certain to take no writes, run "
+                                        + "'twinlog link replace-standby --vouch-peer-dead'.");
                     }
                     return LinkCreation.fit(site, peers, spec, theirs);
                 })
