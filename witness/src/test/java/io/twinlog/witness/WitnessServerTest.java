@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -71,6 +72,25 @@ class WitnessServerTest {
             assertThat(seal(client, second).boot()).isNotEqualTo(standing.boot());
             assertThatThrownBy(() -> WitnessServer.start(first.address(), Map::of))
                     .hasMessageContaining("cannot listen");
+        }
+    }
+
+    @Test
+    void answersWhileEveryBrokerOfTwoLargeClustersHoldsConnections() throws IOException {
+        List<Socket> idle = new ArrayList<>();
+        try (WitnessServer server = WitnessServer.start(LOOPBACK, Map::of)) {
+            while (idle.size() < 400) {
+                idle.add(new Socket(LOOPBACK.getAddress(), server.address().getPort()));
+            }
+
+            var answer =
+                    new WitnessClient(Map::of).call(new Address.Witness(server.url()), SEAL, Duration.ofSeconds(10));
+
+            assertThat(Futures.await(answer).floor()).isEqualTo(SEAL.floor());
+        } finally {
+            for (Socket socket : idle) {
+                socket.close();
+            }
         }
     }
 
