@@ -5,15 +5,15 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -78,12 +78,14 @@ class StreamsThreadsIT {
     private void awaitMembers(Clients cluster, String group, int count) {
         soon().failFast(() -> assertThat(failures).isEmpty())
                 .ignoreExceptions()
-                .until(() -> cluster.admin(admin -> admin.describeStreamsGroups(List.of(group))
+                .until(() -> cluster
+                                .admin(admin -> admin.describeStreamsGroups(List.of(group))
                                         .describedGroups()
                                         .get(group))
                                 .members()
                                 .stream()
-                                .filter(member -> !member.assignment().activeTasks().isEmpty())
+                                .filter(member ->
+                                        !member.assignment().activeTasks().isEmpty())
                                 .count()
                         == count);
     }

@@ -26,7 +26,8 @@ record CommitRequest(String group, String memberId, int memberEpoch, boolean tra
                                 to -> each.setCommittedOffset(to.offset())
                                         .setCommittedLeaderEpoch(to.leaderEpoch())
                                         .setCommittedMetadata("")))));
-        return new CommitRequest(request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), false, entries);
+        return new CommitRequest(
+                request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), false, entries);
     }
 
     static CommitRequest of(TxnOffsetCommitRequestData request) {
@@ -39,7 +40,8 @@ record CommitRequest(String group, String memberId, int memberEpoch, boolean tra
                                 to -> each.setCommittedOffset(to.offset())
                                         .setCommittedLeaderEpoch(to.leaderEpoch())
                                         .setCommittedMetadata("")))));
-        return new CommitRequest(request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), true, entries);
+        return new CommitRequest(
+                request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), true, entries);
     }
 
     boolean byMember() {

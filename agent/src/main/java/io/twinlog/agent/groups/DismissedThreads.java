@@ -1,11 +1,11 @@
 package io.twinlog.agent.groups;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.producers.Recent;
 import java.time.Duration;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.streams.StreamsGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a dismissed member of a streams group time to leave by itself. A thread whose producer is fenced or whose commit

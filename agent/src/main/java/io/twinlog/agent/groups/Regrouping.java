@@ -28,7 +28,8 @@ final class Regrouping {
             if (failover.isRecent(now)) {
                 shard.sessions().skipInitialDelay(name);
             }
-        } else if (now - failover.wallMillis() < FIRST_SESSION.toMillis() && shard.slots(name).isEmpty()) {
+        } else if (now - failover.wallMillis() < FIRST_SESSION.toMillis()
+                && shard.slots(name).isEmpty()) {
             // The failover kept these members. The newcomer may replace one that died with its region.
             shard.sessions().shorten(group, SHORT_SESSION_MS);
         }

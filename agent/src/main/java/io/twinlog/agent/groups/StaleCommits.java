@@ -52,9 +52,8 @@ final class StaleCommits {
             boolean member = request.byMember() && !committers.isDoubted(shard.link(), connection, request, entry);
             boolean believed = Verdict.isBelieved(position, stored, member, upToDate, recent);
             Position end = end(cuts, failover, partition, position.leaderEpoch(), believed, unknown);
-            Verdict verdict = end == null
-                    ? Verdict.STORE
-                    : Verdict.of(position, end.offset(), stored, member, upToDate, recent);
+            Verdict verdict =
+                    end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, member, upToDate, recent);
             if (verdict != Verdict.STORE && position.leaderEpoch() < 0) {
                 committers.doubt(shard.link(), connection, request, entry);
             }

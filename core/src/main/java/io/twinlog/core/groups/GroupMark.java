@@ -1,6 +1,5 @@
 package io.twinlog.core.groups;
 
-import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Internal;
@@ -9,6 +8,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Malformed;
+import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

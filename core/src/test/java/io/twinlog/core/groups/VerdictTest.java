@@ -15,7 +15,8 @@ class VerdictTest {
     void aStrangerIsLoweredIfItsEpochShowsThatItIsStaleAndRefusedIfNothingDoes() {
         assertThat(Verdict.of(OLD_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.LOWER);
         assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.REFUSE);
-        assertThat(Verdict.of(new Position(CUT, -1), CUT, 5, false, false, true)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(new Position(CUT, -1), CUT, 5, false, false, true))
+                .isEqualTo(Verdict.STORE);
     }
 
     @Test
