@@ -9,6 +9,7 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LongOutageIT {
     private static final TopicPartition OFFSETS = new TopicPartition("__consumer_offsets", 0);
     private static final String GROUP = "pipeline";
+    private static final String PLAIN = "plain";
+    private static final Duration SETTLING = Duration.ofSeconds(3);
 
     @Test
     void aGroupKeepsItsLastCoveredOffsetThoughTheWriterCompactedItAway(
@@ -41,27 +44,58 @@ class LongOutageIT {
             compactOften(east);
             producer.initTransactions();
             process(producer, input, 3, output);
-            eventually().until(() -> Long.valueOf(3).equals(committed(west, GROUP, input)));
+            commit(east, PLAIN, input, 3);
+            eventually().untilAsserted(() -> assertCommitted(west, input, 3));
 
-            east.twinlog("link", "pause");
-            process(producer, input, 6, output);
-            long replacedBelow = east.offset(OFFSETS, OffsetSpec.latest());
-            eventually().until(() -> {
-                commit(east, "other", input, 1);
-                return cleanedBelow(east) > replacedBelow;
-            });
-            commit(east, "other", input, 2);
-            // Without its output, the second transaction cannot become part of a recovery point.
-            sandbox.stop("west/" + west.describe(output).leader().id());
-            east.twinlog("link", "resume");
-            eventually().until(() -> Long.valueOf(2).equals(committed(west, "other", input)));
+            String stopped = "west/" + west.describe(output).leader().id();
+            missOutput(sandbox, stopped, input, 6, () -> process(producer, input, 6, output));
+            eventually().during(SETTLING).untilAsserted(() -> assertCommitted(west, input, 3));
+            sandbox.start(stopped);
+            eventually().untilAsserted(() -> assertCommitted(west, input, 6));
+            west.awaitInSync();
+            sandbox.awaitPromotable(Sandbox.WEST);
 
-            assertThat(committed(west, GROUP, input)).isEqualTo(3);
+            missOutput(sandbox, stopped, input, 9, () -> process(producer, input, 9, output));
+            eventually().during(SETTLING).untilAsserted(() -> assertCommitted(west, input, 6));
             sandbox.cut(Sandbox.EAST, Sandbox.WEST);
             west.twinlog("failover", "--depose-live-writer");
-            assertThat(committed(west, GROUP, input)).isEqualTo(3);
-            assertThat(committed(west, "other", input)).isEqualTo(2);
+            assertCommitted(west, input, 6);
         }
+    }
+
+    /**
+     * Leaves the standby with the writer's compacted offsets, and without the transaction's output. So the transaction cannot
+     * become part of a recovery point, and the plain commit after it waits too.
+     */
+    private static void missOutput(
+            Sandbox sandbox, String outputsBroker, TopicPartition input, long upTo, Runnable transaction) {
+        Site east = new Site(sandbox, Sandbox.EAST);
+        Site west = new Site(sandbox, Sandbox.WEST);
+        east.twinlog("link", "pause");
+        transaction.run();
+        commit(east, PLAIN, input, upTo);
+        long replacedBelow = east.offset(OFFSETS, OffsetSpec.latest());
+        eventually().until(() -> {
+            commit(east, PLAIN, input, upTo);
+            return cleanedBelow(east) > replacedBelow;
+        });
+        long end = east.offset(OFFSETS, OffsetSpec.latest());
+        sandbox.stop(outputsBroker);
+        east.twinlog("link", "resume");
+        eventually().until(() -> west.offset(shadow(west), OffsetSpec.latest()) >= end);
+    }
+
+    private static TopicPartition shadow(Site standby) {
+        return standby.describeAll().keySet().stream()
+                .filter(topic -> topic.endsWith(".offsets"))
+                .map(topic -> new TopicPartition(topic, OFFSETS.partition()))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private static void assertCommitted(Site site, TopicPartition input, long offset) {
+        assertThat(committed(site, GROUP, input)).as(GROUP).isEqualTo(offset);
+        assertThat(committed(site, PLAIN, input)).as(PLAIN).isEqualTo(offset);
     }
 
     private static void compactOften(Site site) {
