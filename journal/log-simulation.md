@@ -40,7 +40,7 @@ follower that had an open transaction below its leader's start only moved the st
 be told to forget a transaction without a marker.
 
 Of seeds 0 to 35,999, three then failed, all after a restore with a hole in the standby's compacted copy where the logs are compared. Taking such a hole
-for a difference, if the writer has gone back to an epoch that the standby holds, mended one. The other two are open.
+for a difference, if the writer has gone back to an epoch that the standby holds, mended one. Comparing the last batch below the hole mended the other two.
 
 ## Whether it sees
 

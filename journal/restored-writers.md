@@ -18,6 +18,11 @@ different batches with equal bounds and no producer. So a compacted log also giv
 Followers still go by epochs. After a truncation of reused epochs the leader therefore waits for its in-sync followers before it fetches, and leaves the others a note.
 The first version did not, and the simulation found a follower that kept the old records.
 
+The standby may have compacted that batch away. At first that counted as a difference only if the writer's epoch was one that the copy held, so an
+election after the restore hid it: the copy was emptied and only its suffix quarantined (seeds 9737 and 24568). Now the last batch that is left
+below the hole is compared, at the cost of one call. Taking every hole for a difference would need none, but a rejoin or an unclean election would
+then list a whole compacted log as lost.
+
 It replaces the rule that doubted the whole last epoch when a batch straddled the copy's end. That could have dropped terabytes for one flipped bit.
 
 ## Telling a restore from a loss of power

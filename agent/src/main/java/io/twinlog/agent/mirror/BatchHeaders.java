@@ -90,6 +90,24 @@ final class BatchHeaders {
         return from(log, offset).idAt(offset);
     }
 
+    /** The end of the last batch that compaction has left between two offsets; -1 if it has left none. */
+    static long lastOffsetBetween(UnifiedLog log, long start, long end) {
+        long found = -1;
+        long low = start;
+        long high = end;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            List<RecordBatch> next = from(log, middle).batches;
+            if (!next.isEmpty() && next.get(0).lastOffset() < end) {
+                found = next.get(0).lastOffset();
+                low = found + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return found;
+    }
+
     @Nullable
     BatchId idAt(long offset) {
         if (batches.isEmpty() || offset < from || batches.get(0).magic() < RecordBatch.MAGIC_VALUE_V2) {

@@ -69,9 +69,16 @@ final class SharedPrefixes {
         if (theirs != null && ours != null) {
             return ours.matches(theirs) ? null : new Bisection(start, ours.baseOffset());
         }
-        // Compaction has left nothing to compare. Epochs will do, unless the source has gone back to one that is here.
-        boolean reused = last + 1 < own.end() && own.position(own.end()).leaderEpoch() >= sourceEpoch;
-        return reused && log.config().compact && last >= start ? new Bisection(start, last) : null;
+        if (!log.config().compact || last < start) {
+            return null;
+        }
+        // Compaction has left nothing to compare there. That is a difference if the source has gone back to an epoch
+        // that is here.
+        if (last + 1 < own.end() && own.position(own.end()).leaderEpoch() >= sourceEpoch) {
+            return new Bisection(start, last);
+        }
+        long left = theirs == null ? -1 : BatchHeaders.lastOffsetBetween(log, start, last);
+        return left < 0 ? null : Bisection.ifDifferentAt(start, left);
     }
 
     private static void halve(Broker broker, LinkSpec link, List<Search> open) {

@@ -30,6 +30,15 @@ class LogSimulationTest {
         assertThat(search(SimWeakening.NONE)).isEmpty();
     }
 
+    /** A restored writer holds an election, and the standby has compacted away the last batch that epochs say they share. */
+    @Test
+    void aHoleInTheCopyHidesNoRestore() throws Exception {
+        try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
+            assertThat(simulation.run(9737)).isEmpty();
+            assertThat(simulation.run(24568)).isEmpty();
+        }
+    }
+
     static Stream<SimWeakening> weakenings() {
         return Stream.of(SimWeakening.values())
                 .filter(weakening ->

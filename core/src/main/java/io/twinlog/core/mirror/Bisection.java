@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bisection {
     private long sharedBelow;
     private long differsFrom;
+    private boolean unproven;
 
     /** @param start the first offset that both logs have */
     public Bisection(long start, long differsFrom) {
@@ -13,24 +14,40 @@ public final class Bisection {
         sharedBelow = Math.min(start, differsFrom);
     }
 
+    /** First compares the batches at one offset, and finds a difference only if both logs have one and they differ. */
+    public static Bisection ifDifferentAt(long start, long offset) {
+        Bisection bisection = new Bisection(start, offset);
+        bisection.unproven = true;
+        return bisection;
+    }
+
     public boolean isDone() {
-        return sharedBelow >= differsFrom;
+        return !unproven && sharedBelow >= differsFrom;
     }
 
     /** The offset whose batches must be compared next. */
     public long probe() {
-        return (sharedBelow + differsFrom) >>> 1;
+        return unproven ? differsFrom : (sharedBelow + differsFrom) >>> 1;
     }
 
     /** Takes both logs' batches at {@link #probe}. A log that has none there proves nothing, which counts as differing. */
     public void compare(@Nullable BatchId own, @Nullable BatchId other) {
-        if (own != null && other != null && own.matches(other)) {
+        if (unproven) {
+            unproven = false;
+            if (own != null && other != null && !own.matches(other)) {
+                differsFrom = own.baseOffset();
+            } else {
+                differsFrom = Alignment.Log.NO_CONFLICT;
+                sharedBelow = differsFrom;
+            }
+        } else if (own != null && other != null && own.matches(other)) {
             sharedBelow = own.lastOffset() + 1;
         } else {
             differsFrom = own == null ? probe() : own.baseOffset();
         }
     }
 
+    /** {@link Alignment.Log#NO_CONFLICT} if there is none. */
     public long firstDifference() {
         return differsFrom;
     }
