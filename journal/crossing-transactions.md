@@ -46,3 +46,5 @@ Flink did not restart, the task stayed running and Sarama saw no error.
 Commits had waited 15 s after a switchover at 2 x 48. The suspect is the abort itself: a Java client of the first protocol sleeps for a request timeout when a queued request follows an abortable error.
 That was not shown at that size. With no abort, a drill of 60 transactional producers on 2 x 3 brokers with a 60 ms round trip had longest commits of 3.1 and 1.6 s at two switchovers, and 4.9 and 5.4 s at two failovers,
 lease included. The machine's load was near 200, and 0.2.1 was not run beside it, so this shows only that no producer slept.
+
+The `power-loss` drill, with four rounds and seed 18, rejoined in 5.3, 3.4, 5.6 and 9.2 s on the same busy machine, and every promise held.
