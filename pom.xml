@@ -28,8 +28,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
     <jackson.version>2.21.7</jackson.version>
-    <!-- Each system test class runs about ten processes: one class at a time for each eight cores. -->
-    <system.forks>0.125C</system.forks>
+    <!-- Each system test class runs about ten processes: one class at a time for each five cores. -->
+    <system.forks>0.2C</system.forks>
   </properties>
 
   <dependencies>

@@ -1,5 +1,7 @@
 package io.twinlog.agent.records;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -41,6 +43,12 @@ public final class ProducerNotes {
     private final Broker broker;
     private final Journal journal;
     private final JournalSection<Producers> notes;
+
+    private final Object gathering = new Object();
+    private @Nullable Gathered gathered;
+
+    /** A generation's notes never change. */
+    private record Gathered(UUID link, int generation, Map<Long, Integer> epochs) {}
 
     /** To each broker of an old writer that rejoins. */
     record NoteProducers(LinkVersion link) implements Call<Done> {}
@@ -92,19 +100,33 @@ public final class ProducerNotes {
 
     /** Blocks. By producer ID, the epoch of the records that its coordinator committed last. */
     Map<Long, Integer> committedEpochs(Link link) {
-        if (of(link).size() < coordinators().size()) {
-            Futures.await(Futures.all(broker.liveBrokers().stream()
-                    .map(id -> broker.network()
-                            .call(new Address.Broker(id), new NoteProducers(link.at()), LogCalls.TIMEOUT))
-                    .toList()));
+        // Hundreds of partitions want them at once, and each request holds a thread of every coordinator's broker.
+        synchronized (gathering) {
+            Gathered last = gathered;
+            if (last == null || !last.link().equals(link.spec().id()) || last.generation() != link.generation()) {
+                last = new Gathered(link.spec().id(), link.generation(), gather(link));
+                gathered = last;
+            }
+            return last.epochs();
         }
+    }
+
+    private Map<Long, Integer> gather(Link link) {
+        Map<Integer, PartitionRegistration> missing = new HashMap<>(coordinators());
+        of(link).forEach(note -> missing.remove(note.coordinator()));
+        Futures.await(Futures.all(missing.values().stream()
+                .map(partition -> partition.leader)
+                .filter(broker.liveBrokers()::contains)
+                .distinct()
+                .map(id -> broker.network().call(new Address.Broker(id), new NoteProducers(link.at()), LogCalls.TIMEOUT))
+                .toList()));
         List<Producers> all = of(link);
         if (all.size() < coordinators().size()) {
             throw new NoAnswer("a partition of " + Topic.TRANSACTION_STATE_TOPIC_NAME + " has no leader");
         }
         Map<Long, Integer> epochs = new HashMap<>();
         all.forEach(note -> note.producers().forEach(producer -> epochs.put(producer.id(), producer.committedEpoch())));
-        return epochs;
+        return Map.copyOf(epochs);
     }
 
     List<Producers> all() {
