@@ -1,7 +1,5 @@
 package io.twinlog.agent.records;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -22,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
@@ -31,6 +30,7 @@ import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /**
@@ -118,7 +118,8 @@ public final class ProducerNotes {
                 .map(partition -> partition.leader)
                 .filter(broker.liveBrokers()::contains)
                 .distinct()
-                .map(id -> broker.network().call(new Address.Broker(id), new NoteProducers(link.at()), LogCalls.TIMEOUT))
+                .map(id ->
+                        broker.network().call(new Address.Broker(id), new NoteProducers(link.at()), LogCalls.TIMEOUT))
                 .toList()));
         List<Producers> all = of(link);
         if (all.size() < coordinators().size()) {
