@@ -30,6 +30,7 @@ true, and they are now drained at once. **It was not the cause:** the same run s
 The cause is in `Selector.poll`. With TLS, the answer to the login can sit in the channel's buffer behind a fetch's answer. `poll` skips its wait only if the last
 call "made read progress", and reads by the authenticator do not count. Kafka's own clients poll again and again, so they lose milliseconds. Twinlog waited out its whole
 timeout. It now waits a millisecond at most while a login has bytes buffered. With a login every 3 s, two minutes then passed with no stall.
+`ConnectionsIT` runs the mirror through logins, but passed three times without this fix, so no test guards it.
 
 ## Dialling
 
@@ -51,3 +52,7 @@ would write to the metadata log at each step, and a cluster with one live broker
 
 The JDK's `HttpsServer` calls `getHostName` on each caller, and has no setting against it. Pointing the JVM at an empty hosts file would also stop it from resolving its own address. It now listens with Apache HttpCore.
 No test stages a slow name server; this rests on reading both libraries.
+
+**The first version was wrong, and every local test passed.** It used HttpCore's blocking server, which I took to start a thread for each connection. It ran 15. With 2 x 48 brokers
+about 900 connections were open, so most waited: `check` said that the witness did not answer, and brokers kept their leases only because the standby granted them. A failover would have been refused.
+The asynchronous server holds no thread for a connection. On the same one-core machine it took 12% of the core with 996 connections, and `check` passed. A test now holds 400 connections open.
