@@ -136,6 +136,8 @@ class LostRegionIT {
         TopicPartition partition = new TopicPartition(TOPIC, 0);
         long last = on(writer).awaitAccepted();
         try (Admin admin = admin(writer)) {
+            // After the earlier failovers, a commit without an epoch needs a connection that has read the group.
+            admin.listConsumerGroupOffsets("readers").all().get();
             admin.alterConsumerGroupOffsets("readers", Map.of(partition, new OffsetAndMetadata(last)))
                     .all()
                     .get();
