@@ -168,7 +168,7 @@ class ReadinessIT {
         }
         List<String> limits = List.copyOf(tighter.keySet());
         // Kafka wants each default to lie within its limits.
-        for (String kind : List.of("consumer", "streams")) {
+        for (String kind : List.of("consumer", "share", "streams")) {
             tighter.put("group." + kind + ".session.timeout.ms", "50000");
             tighter.put("group." + kind + ".heartbeat.interval.ms", "6000");
         }

@@ -109,8 +109,15 @@ final class StockGroup extends Worker {
         long turn = Clock.nowUs() / PAUSE_US;
         var paused = consumer.assignment().stream()
                 .collect(Collectors.partitioningBy(one -> stage.producing && (one.partition() + turn) % 2 == 0));
-        consumer.pause(paused.get(true));
-        consumer.resume(paused.get(false));
+        try {
+            consumer.pause(paused.get(true));
+            consumer.resume(paused.get(false));
+        } catch (IllegalStateException e) {
+            // On the consumer protocol another thread takes partitions away. Anything else is an error.
+            if (!String.valueOf(e.getMessage()).startsWith("No current assignment")) {
+                throw e;
+            }
+        }
     }
 
     private void noteCommit(

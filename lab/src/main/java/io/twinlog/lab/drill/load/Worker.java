@@ -1,5 +1,6 @@
 package io.twinlog.lab.drill.load;
 
+import org.apache.kafka.common.errors.RetriableException;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Keyed;
@@ -20,6 +21,9 @@ abstract class Worker implements Runnable {
     static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
 
     private static final int KEY_LIFE_S = 25;
+
+    /** Kafka's default, less the few seconds for which a batch that waits takes later records. */
+    private static final long DELIVERY_TIMEOUT_US = 115 * Clock.SECOND_US;
 
     final Stage stage;
     final Client client;
@@ -84,13 +88,19 @@ abstract class Worker implements Runnable {
                     Clock.nowUs()));
             // A direct producer expects refusals, and a transaction's errors are judged at its end.
             if (error != null
-                    && !(error instanceof TimeoutException)
+                    && !timedOut(error, draft)
                     && draft.transaction() == 0
                     && client.site().isEmpty()) {
                 stage.failed(client, error);
             }
         });
         return id;
+    }
+
+    /** A batch whose time runs out just as it is refused fails with that refusal, which the client would have retried. */
+    private static boolean timedOut(Exception error, Draft draft) {
+        return error instanceof TimeoutException
+                || (error instanceof RetriableException && Clock.nowUs() - draft.dueUs() >= DELIVERY_TIMEOUT_US);
     }
 
     private ProducerRecord<byte[], byte[]> record(long id, Draft draft) {
