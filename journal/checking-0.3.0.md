@@ -1,0 +1,81 @@
+# Checking 0.3.0: changed tests, promises without a check, and two drills
+
+**Problem.** Release 0.3.0 changed behaviour that existing tests pinned, so the same commits changed those tests and the drill's
+checker. A test that is edited beside its fix can be edited until it passes. So a model that wrote none of the code read every such
+change since 0.2.1 (eb40e25) against the promises, listed the promises afresh, and ran drills with seeds fixed beforehand.
+Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail.
+
+## The checker's changes
+
+| Change | Verdict |
+|---|---|
+| A member may go back once in a partition, within 30 s of a failover (`Places`, `failoverJustBefore`) | Sound. P3 forbids skips, not repeats. `no-reread-below-commit` still bounds how far it goes back, a switchover earns nothing, and `PlacesTest` fails a second time |
+| `AbortCheck` judges only failovers | Sound. A switchover now carries open transactions, and `transaction-outcome-kept` judges them |
+| What a loss of power took need not be reported or quarantined (`lostWithPowerFrom`) | **Too wide.** It starts at the first offset that *any* replica lost. Each replica's loss is drawn from 30 s of log, so that offset nearly always lies below the cut, and P6's rules on the old writer then check nothing in the partition |
+| `open-transaction-goes-on` (`CrossingCheck`) | New, and weaker than its name. It sees a refused commit, but not a failed send. Any fault excuses it, and in the `chaos` profiles every switchover has one, which leaves only the switchover's own report |
+| A fenced producer of transaction version 1 is excused (`CrossingCheck.explain`) | Narrow enough: once, and only for an unanswered commit that overlapped a failover. **No test** shows what it refuses |
+| Exported records with `before_cut` are left out | The checker takes the export's word. It would miss a surviving record that is exported so |
+| `pipeline-at-least-once`; members that pause, have static IDs or commit without epochs; Kafka's default delay before a first rebalance | Stricter |
+| A flip's time includes its transactional producers | Stricter. `CheckerTest` expects 11.0 s for its story, and still holds the old 6.51 s for reads |
+| `chaos` gains a replaced standby and losses of power | Harder. A lagging or an unclean failover now comes in a third of the seeds each, not half, and an old seed draws another run |
+
+## Changed and deleted tests
+
+| Test | Verdict |
+|---|---|
+| `GroupsIT`, stale commits; `EpochlessCommitsTest`, replaced by `VerdictTest` and `ConsumersIT` | **Looser, because the product is.** 0.2.1 lowered a stale commit without an epoch to the cut. It is now refused, which is as safe, but it is stored if the group has no offset there or the link has flipped again. The test gained offsets for its groups, and its last case now expects the stale offset. A consumer that uses `assign()` can skip records that way |
+| `RunningClientsIT`, transactions | **Looser.** A client of transaction version 1 may be fenced once at the failover, in any call. The promise allows that only in a commit |
+| `RunningClientsIT`, kafkajs and kafka-python | New clients, whose workload and limits were eased after they were added: one partition a send, deadlines of 20 s, a new producer at a switchover, and repeats unchecked for kafkajs. That is fair only if stock Kafka needs the same, and no test is that control |
+| `Fleet.awaitWork` no longer fails | Sound. It records the failure, and both of its callers assert on it |
+| `ProducersIT`, `UnluckyProducersIT`: a repeated commit of version 1 is fenced, not confirmed | Sound. The old answer could be false. One case lost its assertion for clients other than Java's |
+| `ProducersIT`, `TwoLinksIT`: a switchover aborts nothing | Stricter. `WholeTransactionsIT` keeps the old case under `--abort-open-transactions` |
+| The protocol simulation | Harder: restores, automatic failovers and ten more weakened rules. But a restore waives "a switchover loses nothing" for every earlier generation too, and only the newest protocol version runs |
+| `OneWriterIT` takes over without `--vouch-peer-dead`; `TransitionsTest` expects an armed handover | Sound, since a switchover stays armed. The unarmed handover of a pair on two releases lost its test |
+| `--depose-live-writer` and `--drop-in-use` in several classes | Sound. `OneWriterIT` and `GuardsIT` test the refusals |
+| `LinkLifeIT`, deleted topics and permissions; `GroupsIT` on unsupported share groups | Sound. `DeletedTopicsIT`, `PermissionsIT` and `ConsumersIT` test the new behaviour in more depth |
+| `ClampTest`, `ScenarioTest`, `WitnessLedgerTest`, `RunbooksIT`, `WithoutPointIT`, `RangeReplayTest` and the rest | They follow new rules or signatures. No time limit or seed was eased |
+
+No new test was found that cannot fail. `LossIT` comes nearest: it does not require that any of its failovers lose something.
+`LogSimulationTest` shows that it finds a removed fix for two of its 27 by default. Of the log simulation, only the invariants and the world were read.
+
+## The promises, and what checks them
+
+Names in lower case are rules of the drill. The suite runs the `smoke` and `chaos-short` profiles, with one seed.
+
+| Promise | Checked by |
+|---|---|
+| P1: the same offsets, an exact prefix, a reported cut, a lossless switchover | `copies-equal`, `replicas-equal`, `acknowledged-record-kept`, `cut-reported-exactly`; `MirroringIT`; both simulations |
+| P2: one writer, and a lease of 4 s | `one-writer`, `lease-ends`; `OneWriterIT`, `LeaselessIT`; `ProtocolSimulationTest` |
+| P3: no skip | `no-record-skipped`, `no-reread-below-commit`; `GroupsIT`, `ConsumersIT`, `RunningClientsIT` |
+| P3: no commit or deletion survives without its causes | `pipeline-at-least-once` for commits; `CausesIT`, `LossIT`, `CausesTest` |
+| P4: no duplicate, and no false one | `no-duplicate`, `no-false-duplicate`, `producer-order-kept`; `ProducersIT`, `TornRetryIT`, `ForgottenBatchIT` |
+| P5: whole transactions at a failover | `transaction-whole`, `open-transaction-aborted`, `pipeline-exactly-once`; `WholeTransactionsIT` with `WithoutPointIT` as its control; `PointSimulationTest` |
+| P5: open transactions cross a switchover; none spans links | `CrossingTransactionsIT`; `WholeTransactionsIT` |
+| P6: suffixes are reported, quarantined and never return | `suffix-reported`, `suffix-quarantined`, `suffix-stays-gone`; `SuffixIT`, `LargeCutIT`, `ReconciliationIT` |
+| They hold for a region that is rebuilt or restored | `LostRegionIT`, `WritersDiskIT`; both simulations; `chaos`, for a standby |
+| Compaction and retention lose nothing unreported | `latest-value-kept`; `OutageIT`, `CompactedCopiesIT`, `MirroringIT` |
+| A repeated or interrupted flip ends with one writer; a handover is taken back | `LinkDriverIT`, `AutoFailoverIT`, `ScenarioTest` |
+| An offline partition holds up no other at a failover | `SuffixIT`, `GroupsIT` |
+| Running clients follow a flip; direct listeners refuse for good | `clients-resume`, `no-fatal-error`; `RunningClientsIT`, `ProducersIT` |
+| Producer IDs are disjoint, and zombies stay fenced | `LinkLifeIT`, `ProducersIT`, `FailoverAbortsIT` |
+| It fails closed, and leaves plain Kafka behind | `InstallIT`, `FenceTest`, `LinkLifeIT` |
+| Twinlog's calls obey Kafka's logins and ACLs; permissions cross | `SecurityIT`, `PermissionsIT` |
+| The limit of about 2,000 flips is announced and enforced | `TransitionsTest` |
+| Kafka 4.3 works | `InstallIT`, `OlderKafkaIT` |
+| The demo and the runbooks work as written | `DemoIT`, `RunbooksIT`, `LostRegionIT` |
+
+### Promises without a check
+
+- **P7, zero-loss topics,** is not built. The manual promises six.
+- **A rolling upgrade from 0.2.1.** No test runs below the newest protocol version, and the stored samples end at 0.2.0. Only `system-tests/by-hand/pair upgrade` tries it.
+- **"Every client that works on stock Kafka."** Sarama, kafka-go, franz-go, Flink and Connect are in no test, although their faults led to this release. The drill has only Java clients.
+- **P6 after a region's loss of power,** in effect (above).
+- **A restored writer and an automatic failover under load.** Both are tested only on quiet pairs and in simulations.
+- **`check` on share groups' limits.** They cross now, but `group.share.*` is not compared.
+- **Deletions that stop waiting after ten minutes** have a unit test, but their `early-deletion` event has none. Neither has `equal-node-ids`.
+- **Only by name, outside the suite:** chains of clusters, full disks, failed log directories and growth over fifty flips. Clock rates that differ are only simulated.
+- **The README's figures** are single measurements, and those at full size predate this release.
+
+## Drills
+
+Two runs of `chaos-small`, side by side. The seeds, 486978 and 487022, were drawn at random and committed before the runs.
