@@ -3,7 +3,7 @@
 **Problem.** Release 0.3.0 changed behaviour that existing tests pinned, so the same commits changed those tests and the drill's
 checker. A test that is edited beside its fix can be edited until it passes. So a model that wrote none of the code read every such
 change since 0.2.1 (eb40e25) against the promises, listed the promises afresh, and ran drills with seeds fixed beforehand.
-Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail.
+Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail. The reading ends at cb8493b, and "mended" means by then.
 
 ## The checker's changes
 
@@ -11,32 +11,43 @@ Every judgement here is model-made, and comes from reading unless it gives a run
 |---|---|
 | A member may go back once in a partition, within 30 s of a failover (`Places`, `failoverJustBefore`) | Sound. P3 forbids skips, not repeats. `no-reread-below-commit` still bounds how far it goes back, a switchover earns nothing, and `PlacesTest` fails a second time |
 | `AbortCheck` judges only failovers | Sound. A switchover now carries open transactions, and `transaction-outcome-kept` judges them |
-| What a loss of power took need not be reported or quarantined (`lostWithPowerFrom`) | **Too wide.** It starts at the first offset that *any* replica lost. Each replica's loss is drawn from 30 s of log, so that offset nearly always lies below the cut, and P6's rules on the old writer then check nothing in the partition |
-| `open-transaction-goes-on` (`CrossingCheck`) | New, and weaker than its name. It sees a refused commit, but not a failed send. Any fault excuses it, and in the `chaos` profiles every switchover has one, which leaves only the switchover's own report |
-| A fenced producer of transaction version 1 is excused (`CrossingCheck.explain`) | Narrow enough: once, and only for an unanswered commit that overlapped a failover. **No test** shows what it refuses |
+| What a loss of power took need not be reported or quarantined (`lostWithPowerFrom`) | **Too wide.** It starts at the first offset that *any* replica lost, where P6 excuses only what the elected one lost. Each replica's loss is drawn from 30 s of log, so that offset nearly always lies below the cut, and P6's rules on the old writer then check nothing in the partition. The manual said "every replica", and was changed to match Kafka's election |
+| `open-transaction-goes-on` (`CrossingCheck`) | New. It saw a refused commit but not a failed send: mended. Any fault excuses it, and in the `chaos` profiles every switchover has one, which leaves only the switchover's own report there |
+| A fenced producer of transaction version 1 is excused (`CrossingCheck.explain`) | Narrow enough: once, and only for an unanswered commit that overlapped a failover. It had no test: mended, with six cases |
 | Exported records with `before_cut` are left out | The checker takes the export's word. It would miss a surviving record that is exported so |
 | `pipeline-at-least-once`; members that pause, have static IDs or commit without epochs; Kafka's default delay before a first rebalance | Stricter |
 | A flip's time includes its transactional producers | Stricter. `CheckerTest` expects 11.0 s for its story, and still holds the old 6.51 s for reads |
-| `chaos` gains a replaced standby and losses of power | Harder. A lagging or an unclean failover now comes in a third of the seeds each, not half, and an old seed draws another run |
+| `chaos` gains a replaced standby and losses of power | Harder. A lagging or an unclean failover now comes in a third of the seeds each, not half, and an old seed draws another run. `ProfilesTest` expected 6 of its 12 lists of steps: mended |
 
 ## Changed and deleted tests
 
 | Test | Verdict |
 |---|---|
-| `GroupsIT`, stale commits; `EpochlessCommitsTest`, replaced by `VerdictTest` and `ConsumersIT` | **Looser, because the product is.** 0.2.1 lowered a stale commit without an epoch to the cut. It is now refused, which is as safe, but it is stored if the group has no offset there or the link has flipped again. The test gained offsets for its groups, and its last case now expects the stale offset. A consumer that uses `assign()` can skip records that way |
-| `RunningClientsIT`, transactions | **Looser.** A client of transaction version 1 may be fenced once at the failover, in any call. The promise allows that only in a commit |
-| `RunningClientsIT`, kafkajs and kafka-python | New clients, whose workload and limits were eased after they were added: one partition a send, deadlines of 20 s, a new producer at a switchover, and repeats unchecked for kafkajs. That is fair only if stock Kafka needs the same, and no test is that control |
+| `GroupsIT`, stale commits; `EpochlessCommitsTest`, replaced by `VerdictTest` and `ConsumersIT` | **Looser, because the product is.** 0.2.1 lowered a stale commit without an epoch to the cut. It is now refused, which is as safe, but it is stored if the group has no offset there, so the test's groups were given offsets. A consumer that uses `assign()` can skip records that way, as the manual now says. The test also expected such a commit to be stored one flip later: mended in the product |
+| `RunningClientsIT`, transactions | A client of transaction version 1 could be fenced once at the failover in any call, where the promise allows it only in a commit. Mended for Java and librdkafka |
+| `RunningClientsIT`, kafkajs and kafka-python | New clients, whose workload and limits were eased after they were added: one partition a send, deadlines of 20 s, a new producer at a switchover, and no check on repeated reads. The manual states the libraries' faults. That is fair only if stock Kafka needs the same, and no test is that control |
 | `Fleet.awaitWork` no longer fails | Sound. It records the failure, and both of its callers assert on it |
-| `ProducersIT`, `UnluckyProducersIT`: a repeated commit of version 1 is fenced, not confirmed | Sound. The old answer could be false. One case lost its assertion for clients other than Java's |
+| `ProducersIT`, `UnluckyProducersIT`: a repeated commit of version 1 is fenced, not confirmed | Sound. The old answer could be false. One case lost its assertion for clients other than Java's: mended |
 | `ProducersIT`, `TwoLinksIT`: a switchover aborts nothing | Stricter. `WholeTransactionsIT` keeps the old case under `--abort-open-transactions` |
-| The protocol simulation | Harder: restores, automatic failovers and ten more weakened rules. But a restore waives "a switchover loses nothing" for every earlier generation too, and only the newest protocol version runs |
-| `OneWriterIT` takes over without `--vouch-peer-dead`; `TransitionsTest` expects an armed handover | Sound, since a switchover stays armed. The unarmed handover of a pair on two releases lost its test |
+| The protocol simulation | Harder: restores, automatic failovers and ten more weakened rules. A restore waived "a switchover loses nothing" for earlier switchovers too, and only the newest protocol version ran: both mended. With the same 3,000 seeds, runs that kill the new writer and the witness at a handover fell from 4% to 2% |
+| `OneWriterIT` takes over without `--vouch-peer-dead`; `TransitionsTest` expects an armed handover | Sound, since a switchover stays armed. The unarmed handover of a pair on two releases now runs only in the simulation |
+| `OperationsIT`, an old writer that is unlinked without a rejoin | **Looser, because the product is.** Its open transaction used to be aborted for it. The test failed, and now aborts it itself. One whose producer has gone holds readers up until its timeout, as the manual says, and has no test |
+| `OperationsIT` with `--abort-open-transactions`, and ten exported records for nine | Sound. Those cases test aborts at a cut, and the tenth record lies before it |
+| `ConsumersIT`, share groups, waits for Kafka to store a start offset | Added after one failure, whose cause is unknown. It matches the manual, and eases only the bound on repeats, not the check for skips |
+| `LargeCutIT` kills the leader during the failover; `ReconciliationIT` expects an incomplete account | Harder faults, but both now ignore some exit codes, and the first no longer reads the failover's report |
 | `--depose-live-writer` and `--drop-in-use` in several classes | Sound. `OneWriterIT` and `GuardsIT` test the refusals |
 | `LinkLifeIT`, deleted topics and permissions; `GroupsIT` on unsupported share groups | Sound. `DeletedTopicsIT`, `PermissionsIT` and `ConsumersIT` test the new behaviour in more depth |
 | `ClampTest`, `ScenarioTest`, `WitnessLedgerTest`, `RunbooksIT`, `WithoutPointIT`, `RangeReplayTest` and the rest | They follow new rules or signatures. No time limit or seed was eased |
 
-No new test was found that cannot fail. `LossIT` comes nearest: it does not require that any of its failovers lose something.
-`LogSimulationTest` shows that it finds a removed fix for two of its 27 by default. Of the log simulation, only the invariants and the world were read.
+No new test was found that cannot fail. `LossIT` came nearest, since none of its failovers had to lose anything: mended.
+
+Of the log simulation, only the invariants and the world were read. It passes in the suite because that runs seeds 0 to 999: [two later ones fail](../docs/simulation.md#open-failures).
+The suite takes out two of its 27 fixes. Its waivers were added as seeds failed, and two are wider than its page says:
+
+- One lossy election of a compacted log waives `dropped-is-quarantined` and `open-transactions-end` too, for the rest of that run.
+- `suffix-kept-until-rejoin` ignores every transactional batch.
+
+The waivers for epochs below a lost log start and for a follower whose leader is unsettled are narrow, and describe Kafka's own behaviour.
 
 ## The promises, and what checks them
 
@@ -67,11 +78,10 @@ Names in lower case are rules of the drill. The suite runs the `smoke` and `chao
 ### Promises without a check
 
 - **P7, zero-loss topics,** is not built. The manual promises six.
-- **A rolling upgrade from 0.2.1.** No test runs below the newest protocol version, and the stored samples end at 0.2.0. Only `system-tests/by-hand/pair upgrade` tries it.
+- **A rolling upgrade from 0.2.1.** Only the protocol simulation runs the older protocol version, with both sides on the new code, and the stored samples end at 0.2.0. Only `system-tests/by-hand/pair upgrade` tries it.
 - **"Every client that works on stock Kafka."** Sarama, kafka-go, franz-go, Flink and Connect are in no test, although their faults led to this release. The drill has only Java clients.
 - **P6 after a region's loss of power,** in effect (above).
 - **A restored writer and an automatic failover under load.** Both are tested only on quiet pairs and in simulations.
-- **`check` on share groups' limits.** They cross now, but `group.share.*` is not compared.
 - **Deletions that stop waiting after ten minutes** have a unit test, but their `early-deletion` event has none. Neither has `equal-node-ids`.
 - **Only by name, outside the suite:** chains of clusters, full disks, failed log directories and growth over fifty flips. Clock rates that differ are only simulated.
 - **The README's figures** are single measurements, and those at full size predate this release.
@@ -79,3 +89,4 @@ Names in lower case are rules of the drill. The suite runs the `smoke` and `chao
 ## Drills
 
 Two runs of `chaos-small`, side by side. The seeds, 486978 and 487022, were drawn at random and committed before the runs.
+Both ran on cb8493b, on a 32-core machine whose load average was above 100 from other work.
