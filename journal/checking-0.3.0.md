@@ -25,7 +25,7 @@ Every judgement here is model-made, and comes from reading unless it gives a run
 |---|---|
 | `GroupsIT`, stale commits; `EpochlessCommitsTest`, replaced by `VerdictTest` and `ConsumersIT` | **Looser, because the product is.** 0.2.1 lowered a stale commit without an epoch to the cut. It is now refused, which is as safe, but it is stored if the group has no offset there, so the test's groups were given offsets. A consumer that uses `assign()` can skip records that way, as the manual now says. The test also expected such a commit to be stored one flip later: mended in the product |
 | `RunningClientsIT`, transactions | A client of transaction version 1 could be fenced once at the failover in any call, where the promise allows it only in a commit. Mended for Java and librdkafka |
-| `RunningClientsIT`, kafkajs and kafka-python | New clients, whose workload and limits were eased after they were added: one partition a send, deadlines of 20 s, a new producer at a switchover, and no check on repeated reads. The manual states the libraries' faults. That is fair only if stock Kafka needs the same, and no test is that control |
+| `RunningClientsIT`, kafkajs and kafka-python | New clients, whose workload and limits were eased after they were added: one partition a send, deadlines of 20 s, a new producer at a switchover, and no check on repeated reads. The manual states the libraries' faults. That is fair only if stock Kafka needs the same. [A control](aborting-after-a-failover.md) is reported to show so; it was not repeated here |
 | `Fleet.awaitWork` no longer fails | Sound. It records the failure, and both of its callers assert on it |
 | `ProducersIT`, `UnluckyProducersIT`: a repeated commit of version 1 is fenced, not confirmed | Sound. The old answer could be false. One case lost its assertion for clients other than Java's: mended |
 | `ProducersIT`, `TwoLinksIT`: a switchover aborts nothing | Stricter. `WholeTransactionsIT` keeps the old case under `--abort-open-transactions` |
@@ -89,4 +89,12 @@ Names in lower case are rules of the drill. The suite runs the `smoke` and `chao
 ## Drills
 
 Two runs of `chaos-small`, side by side. The seeds, 486978 and 487022, were drawn at random and committed before the runs.
-Both ran on cb8493b, on a 32-core machine whose load average was above 100 from other work.
+Both ran on cb8493b, on a 32-core machine whose load average was 100 to 500, mostly from other work.
+
+**Both failed, and neither broke a rule of P1 to P6.** Neither seed was run again. The causes are inferred from logs and code, and not confirmed by a fix.
+
+| Seed | Records | Transactions | Violations | Likely cause |
+|---|---|---|---|---|
+| 486978 | 1,146,223 | 5,075 | `no-fatal-error`, 2: a pausing member on the consumer protocol got "No current assignment for partition" just after two of the three failovers | The load. `StockGroup.pauseAnother` pauses what `assignment()` gave, while the client's own thread takes the dismissal. No stack trace was recorded, so a throw from `poll` is not ruled out |
+| | | | `no-unexplained-error`, 1: a group coordinator logged a marker from a fenced transaction coordinator | The checker. A paused broker was waking, and Kafka rightly refused its older epoch |
+| 487022 | 1,101,762 | 4,089 | `no-fatal-error`, 26: in the eight that are listed, the probe's sends failed with `NotLeaderOrFollowerException` | The overload. Two unclean elections took 122 s, and the delivery timeout is 120 s. Kafka's producer then gives the last error, and `Worker.send` excuses only a timeout |
