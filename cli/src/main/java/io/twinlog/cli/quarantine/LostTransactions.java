@@ -56,7 +56,9 @@ final class LostTransactions {
         final Map<String, Long> records = new TreeMap<>();
 
         long bytes;
-        private boolean ownEpoch;
+
+        /** Whether no other transaction of its producer shares its epoch, as in transaction version 2. */
+        boolean ownEpoch;
 
         Unit(Key key) {
             this.key = key;
@@ -85,7 +87,7 @@ final class LostTransactions {
                     new Key(saved.link(), saved.generation(), batch.producerId(), batch.producerEpoch(), end.outcome()),
                     Unit::new);
             if (end.offset() == null && end.outcome().equals(LostRecord.COMMITTED)) {
-                noteMarker(saved, batch.producerId(), batch.producerEpoch() + 1);
+                noteMarker(saved, batch.producerId(), end.producerEpoch());
             }
             unit.ownEpoch |= end.producerEpoch() > batch.producerEpoch();
             unit.ranges.add(saved);

@@ -37,7 +37,7 @@ final class RangeReader {
      * How a transaction ended in this partition.
      *
      * @param offset that of its marker; null if it has none
-     * @param producerEpoch that of its marker; -1 if it has none
+     * @param producerEpoch that of its marker, also of one that was due; -1 if it is open
      */
     record End(String outcome, @Nullable Long offset, int producerEpoch) {}
 
@@ -128,7 +128,10 @@ final class RangeReader {
         }
         boolean decided =
                 saved.transactions() != null && saved.transactions().unmarked().contains(batch.producerId());
-        return new End(decided ? LostRecord.COMMITTED : LostRecord.OPEN, null, -1);
+        // Only transaction version 2 shows such a commit, and there each marker has the next epoch.
+        return decided
+                ? new End(LostRecord.COMMITTED, null, batch.producerEpoch() + 1)
+                : new End(LostRecord.OPEN, null, -1);
     }
 
     /** An outcome comes after its records, so a range with transactions is read twice rather than held in memory. */

@@ -3,6 +3,7 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.Quarantined.Transactions;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.report.Suffix;
 import java.io.ByteArrayOutputStream;
@@ -51,6 +52,17 @@ class LostTransactionsTest {
                 .containsExactly(Map.of("a", 1L), Map.of("a", 1L, "b", 1L));
     }
 
+    @Test
+    void aCommitThatLeftNoMarkerInAnyPartitionIsOfTheNewerProtocol() {
+        var decided = new Transactions("key", List.of(), 0, Set.of(PRODUCER), Set.of(PRODUCER), Set.of());
+        LostTransactions survey = new LostTransactions();
+
+        survey.read(range("a", decided, 100, data(4, 0)));
+        survey.read(range("b", decided, 100, data(10, 0)));
+
+        assertThat(survey.with(Set.of(LostRecord.COMMITTED))).singleElement().matches(unit -> unit.ownEpoch);
+    }
+
     private static List<Map<String, Long>> committed(RangeReader... ranges) {
         LostTransactions survey = new LostTransactions();
         Stream.of(ranges).forEach(survey::read);
@@ -60,6 +72,10 @@ class LostTransactionsTest {
     }
 
     private static RangeReader range(String topic, int pieceBytes, MemoryRecords... batches) {
+        return range(topic, null, pieceBytes, batches);
+    }
+
+    private static RangeReader range(String topic, Transactions parts, int pieceBytes, MemoryRecords... batches) {
         ByteArrayOutputStream all = new ByteArrayOutputStream();
         Stream.of(batches).forEach(batch -> all.writeBytes(Utils.toArray(batch.buffer())));
         byte[] bytes = all.toByteArray();
@@ -78,7 +94,7 @@ class LostTransactionsTest {
                 0,
                 starts,
                 null,
-                null);
+                parts);
         return new RangeReader(
                 saved,
                 at -> Arrays.copyOfRange(bytes, (int) at, (int) Math.min(bytes.length, at + pieceBytes)),
