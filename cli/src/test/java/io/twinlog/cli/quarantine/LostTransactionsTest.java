@@ -3,8 +3,8 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.call.Quarantined.Transactions;
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.call.Quarantined.Transactions;
 import io.twinlog.core.report.Suffix;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
