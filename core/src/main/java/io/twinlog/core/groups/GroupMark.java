@@ -8,6 +8,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Malformed;
+import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,14 @@ public record GroupMark(
     record Versioned(int version) {}
 
     /** @param generation the one that it began */
-    public record Failover(int generation, long wallMillis) {}
+    public record Failover(int generation, long wallMillis) {
+        /** Kafka's default {@code max.poll.interval.ms}: a consumer that is busy comes back within it. */
+        private static final Duration RECENT = Duration.ofMinutes(5);
+
+        public boolean isRecent(long nowMillis) {
+            return nowMillis - wallMillis < RECENT.toMillis();
+        }
+    }
 
     public static String group(LinkSpec link) {
         return GROUP_PREFIX + link.id();
