@@ -1,6 +1,5 @@
 package io.twinlog.lab.drill.load;
 
-import org.apache.kafka.common.errors.RetriableException;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Keyed;
@@ -13,6 +12,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** A thread that runs a client. After a fatal error it records that and starts a new one. */
