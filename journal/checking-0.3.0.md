@@ -98,3 +98,5 @@ Both ran on cb8493b, on a 32-core machine whose load average was 100 to 500, mos
 | 486978 | 1,146,223 | 5,075 | `no-fatal-error`, 2: a pausing member on the consumer protocol got "No current assignment for partition" just after two of the three failovers | The load. `StockGroup.pauseAnother` pauses what `assignment()` gave, while the client's own thread takes the dismissal. No stack trace was recorded, so a throw from `poll` is not ruled out |
 | | | | `no-unexplained-error`, 1: a group coordinator logged a marker from a fenced transaction coordinator | The checker. A paused broker was waking, and Kafka rightly refused its older epoch |
 | 487022 | 1,101,762 | 4,089 | `no-fatal-error`, 26: in the eight that are listed, the probe's sends failed with `NotLeaderOrFollowerException` | The overload. Two unclean elections took 122 s, and the delivery timeout is 120 s. Kafka's producer then gives the last error, and `Worker.send` excuses only a timeout |
+
+Three more runs of `chaos-small` use 03a9873 and the seeds 910389, 963079 and 265034, drawn at random before the runs.
