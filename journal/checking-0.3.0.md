@@ -1,9 +1,10 @@
-# Checking 0.3.0: changed tests, promises without a check, and two drills
+# Checking 0.3.0: changed tests, promises without a check, and five drills
 
 **Problem.** Release 0.3.0 changed behaviour that existing tests pinned, so the same commits changed those tests and the drill's
 checker. A test that is edited beside its fix can be edited until it passes. So a model that wrote none of the code read every such
 change since 0.2.1 (eb40e25) against the promises, listed the promises afresh, and ran drills with seeds fixed beforehand.
-Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail. The reading ends at cb8493b, and "mended" means by then.
+Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail. The first reading ends at cb8493b, and "mended" means by then.
+A second one, by another model that wrote none of it, covers [the changes up to 03a9873](#changes-after-cb8493b).
 
 ## The checker's changes
 
@@ -23,7 +24,7 @@ Every judgement here is model-made, and comes from reading unless it gives a run
 
 | Test | Verdict |
 |---|---|
-| `GroupsIT`, stale commits; `EpochlessCommitsTest`, replaced by `VerdictTest` and `ConsumersIT` | **Looser, because the product is.** 0.2.1 lowered a stale commit without an epoch to the cut. It is now refused, which is as safe, but it is stored if the group has no offset there, so the test's groups were given offsets. A consumer that uses `assign()` can skip records that way, as the manual now says. The test also expected such a commit to be stored one flip later: mended in the product |
+| `GroupsIT`, stale commits; `EpochlessCommitsTest`, replaced by `VerdictTest` and `ConsumersIT` | Was looser, because the product was. 0.2.1 lowered a stale commit without an epoch to the cut. It is now refused, which is as safe, but it was stored if the group had no offset there, so the test's groups were given offsets. 04962b7 doubts it for five minutes, as 0.2.1 did, and the groups have no offsets again. The test also expected such a commit to be stored one flip later: mended in the product |
 | `RunningClientsIT`, transactions | A client of transaction version 1 could be fenced once at the failover in any call, where the promise allows it only in a commit. Mended for Java and librdkafka |
 | `RunningClientsIT`, kafkajs and kafka-python | New clients, whose workload and limits were eased after they were added: one partition a send, deadlines of 20 s, a new producer at a switchover, and no check on repeated reads. The manual states the libraries' faults. That is fair only if stock Kafka needs the same. [A control](aborting-after-a-failover.md) is reported to show so; it was not repeated here |
 | `Fleet.awaitWork` no longer fails | Sound. It records the failure, and both of its callers assert on it |
@@ -41,13 +42,29 @@ Every judgement here is model-made, and comes from reading unless it gives a run
 
 No new test was found that cannot fail. `LossIT` came nearest, since none of its failovers had to lose anything: mended.
 
-Of the log simulation, only the invariants and the world were read. It passes in the suite because that runs seeds 0 to 999: [two later ones fail](../docs/simulation.md#open-failures).
-The suite takes out two of its 27 fixes. Its waivers were added as seeds failed, and two are wider than its page says:
+Of the log simulation, only the invariants and the world were read. The suite runs seeds 0 to 999, and two later ones, 9737 and 24568, failed until d732cd5. It now runs those too.
+The suite takes out two of its 27 fixes. Its waivers were added as seeds failed, and two are wide, as its page now says:
 
 - One lossy election of a compacted log waives `dropped-is-quarantined` and `open-transactions-end` too, for the rest of that run.
 - `suffix-kept-until-rejoin` ignores every transactional batch.
 
 The waivers for epochs below a lost log start and for a follower whose leader is unsettled are narrow, and describe Kafka's own behaviour.
+
+## Changes after cb8493b
+
+No seed, time limit or workload was eased. The first three rows answer [the failures of the first two drills](#drills). None of the three has a test of its own.
+
+| Change | Verdict |
+|---|---|
+| `Worker.timedOut` takes a retriable error for a timeout once the record is 115 s overdue | Sound. Kafka's `Sender.canRetry` gives up at the delivery timeout of 120 s with the last error. The record counts as unknown, as after any timeout, and an error that is not retriable still fails. The 115 s count from the schedule, so a producer that is behind earns the excuse sooner |
+| `StockGroup.pauseAnother` ignores "No current assignment" | Sound. It covers only `pause` and `resume`, so the same error from `poll` still fails. The member pauses again after its next poll |
+| `explained-errors.txt` accepts a fenced transaction coordinator's marker at a group coordinator | The line is Kafka's own, and was already accepted for other partitions. **Wider than its reason,** a frozen coordinator: like the older pattern it needs no fault, so it would hide a wrong coordinator epoch after a clean switchover. `no-hanging-transaction` does not read `__consumer_offsets`, which leaves the pipeline's rules to notice |
+| `LongOutageIT` expects a plain commit to wait | Sound, and stricter. The old test expected it to cross without output that was acknowledged before it, which P3 now forbids. The new one waits until the shadow is read, holds both kinds of offset for 3 s, sees them cross with the output, and keeps the failover |
+| `GroupsIT`, `VerdictTest`, `ConsumersIT`: a group's first commit | Stricter. One gap in P3 remains, which `VerdictTest` pins and the manual states: five minutes after a failover, a stale first commit without an epoch is stored. `GroupsIT` must now reach its twelfth case within those five minutes |
+| `LostRegionIT` reads a group before it sets its offset | Sound. It changes only the set-up, in the way that the manual asks of the Admin client. It also shows a cost: a bare `alterConsumerGroupOffsets` for a new group can be refused in those five minutes |
+| `ReadinessIT` sets the share groups' defaults too | Sound. Kafka wants each default within its limits. The limits that `check` must name are listed before that, and no assertion changed |
+| `RunningClientsIT` lets kafka-python read again (8761e40, just before cb8493b) | **Looser than its control.** Stock Kafka is reported to repeat one to three records after a broker's death, and the failure was six at a switchover, with no cause sought. The check was dropped for that library and not bounded, so nothing checks the manual's "a few". P3 allows repeats, and the check for skips stays |
+| `StreamsThreadsIT`, and new cases in `LogSimulationTest`, `LostTransactionsTest` and `WitnessServerTest` | Additions, each of which can fail. `StreamsThreadsIT` provokes a race, so a pass does not prove its absence |
 
 ## The promises, and what checks them
 
