@@ -1,5 +1,6 @@
 package io.twinlog.agent;
 
+import io.twinlog.core.call.ClusterNames.NameClusters;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -27,6 +28,8 @@ final class Specimens {
         both(long.class, Long.class, () -> random.nextLong() >> random.nextInt(64));
         both(double.class, Double.class, random::nextDouble);
         plain.put(String.class, () -> "n\u00e9" + random.nextInt(1000));
+        // It refuses names that are not ASCII.
+        plain.put(NameClusters.class, () -> new NameClusters("n\u00e9", "a" + random.nextInt(1000), "b" + random.nextInt(1000)));
         plain.put(UUID.class, () -> new UUID(random.nextLong(), random.nextLong()));
         plain.put(byte[].class, () -> {
             byte[] bytes = new byte[random.nextInt(40)];

@@ -82,11 +82,12 @@ final class AcknowledgedWrites {
         }
     }
 
-    private Void transact() throws InterruptedException {
+    private Void transact() throws Exception {
         for (int i = 0; ; i++) {
             String key = "t" + round + "-" + i;
             transactional.beginTransaction();
-            transactional.send(new ProducerRecord<>("ledger", i % PARTITIONS, key, ""));
+            // Kafka's sender can let a commit overtake a record that was added at the same moment.
+            transactional.send(new ProducerRecord<>("ledger", i % PARTITIONS, key, "")).get();
             long sentMs = System.currentTimeMillis();
             transactional.commitTransaction();
             writes.add(new Write(key, sentMs, System.currentTimeMillis(), Long.MAX_VALUE));
