@@ -29,7 +29,9 @@ final class Specimens {
         both(double.class, Double.class, random::nextDouble);
         plain.put(String.class, () -> "n\u00e9" + random.nextInt(1000));
         // It refuses names that are not ASCII.
-        plain.put(NameClusters.class, () -> new NameClusters("n\u00e9", "a" + random.nextInt(1000), "b" + random.nextInt(1000)));
+        plain.put(
+                NameClusters.class,
+                () -> new NameClusters("n\u00e9", "a" + random.nextInt(1000), "b" + random.nextInt(1000)));
         plain.put(UUID.class, () -> new UUID(random.nextLong(), random.nextLong()));
         plain.put(byte[].class, () -> {
             byte[] bytes = new byte[random.nextInt(40)];
