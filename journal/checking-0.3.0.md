@@ -4,7 +4,7 @@
 checker. A test that is edited beside its fix can be edited until it passes. So a model that wrote none of the code read every such
 change since 0.2.1 (eb40e25) against the promises, listed the promises afresh, and ran drills with seeds fixed beforehand.
 Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail. The first reading ends at cb8493b, and "mended" means by then.
-A second one, by another model that wrote none of it, covers [the changes up to 03a9873](#changes-after-cb8493b).
+A second one, by another model that wrote none of it, covers [the changes up to 8a1b57a](#changes-after-cb8493b).
 
 ## The checker's changes
 
@@ -52,18 +52,20 @@ The waivers for epochs below a lost log start and for a follower whose leader is
 
 ## Changes after cb8493b
 
-No seed, time limit or workload was eased. The first three rows answer [the failures of the first two drills](#drills). None of the three has a test of its own.
+No seed or time limit was eased. One workload was, in `AcknowledgedWrites`. The first three rows answer [the failures of the first two drills](#drills). None of the three has a test of its own.
 
 | Change | Verdict |
 |---|---|
 | `Worker.timedOut` takes a retriable error for a timeout once the record is 115 s overdue | Sound. Kafka's `Sender.canRetry` gives up at the delivery timeout of 120 s with the last error. The record counts as unknown, as after any timeout, and an error that is not retriable still fails. The 115 s count from the schedule, so a producer that is behind earns the excuse sooner |
 | `StockGroup.pauseAnother` ignores "No current assignment" | Sound. It covers only `pause` and `resume`, so the same error from `poll` still fails. The member pauses again after its next poll |
-| `explained-errors.txt` accepts a fenced transaction coordinator's marker at a group coordinator | The line is Kafka's own, and was already accepted for other partitions. **Wider than its reason,** a frozen coordinator: like the older pattern it needs no fault, so it would hide a wrong coordinator epoch after a clean switchover. `no-hanging-transaction` does not read `__consumer_offsets`, which leaves the pipeline's rules to notice |
+| `explained-errors.txt` accepts a fenced transaction coordinator's marker at a group coordinator | The line is Kafka's own, and was already accepted for other partitions. It needed no fault, though its reason is a frozen coordinator, so it would have hidden a wrong coordinator epoch after a clean switchover. Since d26bcfb it needs a pause somewhere in the drill. **The older pattern still needs none** |
 | `LongOutageIT` expects a plain commit to wait | Sound, and stricter. The old test expected it to cross without output that was acknowledged before it, which P3 now forbids. The new one waits until the shadow is read, holds both kinds of offset for 3 s, sees them cross with the output, and keeps the failover |
 | `GroupsIT`, `VerdictTest`, `ConsumersIT`: a group's first commit | Stricter. One gap in P3 remains, which `VerdictTest` pins and the manual states: five minutes after a failover, a stale first commit without an epoch is stored. `GroupsIT` must now reach its twelfth case within those five minutes |
 | `LostRegionIT` reads a group before it sets its offset | Sound. It changes only the set-up, in the way that the manual asks of the Admin client. It also shows a cost: a bare `alterConsumerGroupOffsets` for a new group can be refused in those five minutes |
 | `ReadinessIT` sets the share groups' defaults too | Sound. Kafka wants each default within its limits. The limits that `check` must name are listed before that, and no assertion changed |
 | `RunningClientsIT` lets kafka-python read again (8761e40, just before cb8493b) | **Looser than its control.** Stock Kafka is reported to repeat one to three records after a broker's death, and the failure was six at a switchover, with no cause sought. The check was dropped for that library and not bounded, so nothing checks the manual's "a few". P3 allows repeats, and the check for skips stays |
+| `AcknowledgedWrites` awaits its send before it commits | **An easier workload after a failure,** with the same assertions. `LossIT` hung once before its first failover, and the coordinator had logged a commit in state `EMPTY`. Kafka's `Sender` reads `hasIncomplete()` before it takes the lock under which it picks `EndTxn`, so a commit can overtake its record. That this happened is inferred, and was not reproduced on stock Kafka |
+| `Specimens` builds a valid `NameClusters` | Sound. The record refuses the names that were drawn for it. Its null names are no longer drawn |
 | `StreamsThreadsIT`, and new cases in `LogSimulationTest`, `LostTransactionsTest` and `WitnessServerTest` | Additions, each of which can fail. `StreamsThreadsIT` provokes a race, so a pass does not prove its absence |
 
 ## The promises, and what checks them
@@ -105,10 +107,14 @@ Names in lower case are rules of the drill. The suite runs the `smoke` and `chao
 
 ## Drills
 
+All five runs failed. Every cause points to the drill and not the product, but no fresh seed of `chaos-small` has passed here.
+
+### On cb8493b
+
 Two runs of `chaos-small`, side by side. The seeds, 486978 and 487022, were drawn at random and committed before the runs.
 Both ran on cb8493b, on a 32-core machine whose load average was 100 to 500, mostly from other work.
 
-**Both failed, and neither broke a rule of P1 to P6.** Neither seed was run again. The causes are inferred from logs and code, and not confirmed by a fix.
+**Both failed, and neither broke a rule of P1 to P6.** Neither seed was run again. The causes are inferred from logs and code, and e069abe mends all three. None came back in the next runs, which need not have met them.
 
 | Seed | Records | Transactions | Violations | Likely cause |
 |---|---|---|---|---|
@@ -116,4 +122,27 @@ Both ran on cb8493b, on a 32-core machine whose load average was 100 to 500, mos
 | | | | `no-unexplained-error`, 1: a group coordinator logged a marker from a fenced transaction coordinator | The checker. A paused broker was waking, and Kafka rightly refused its older epoch |
 | 487022 | 1,101,762 | 4,089 | `no-fatal-error`, 26: in the eight that are listed, the probe's sends failed with `NotLeaderOrFollowerException` | The overload. Two unclean elections took 122 s, and the delivery timeout is 120 s. Kafka's producer then gives the last error, and `Worker.send` excuses only a timeout |
 
-Three more runs of `chaos-small` use 03a9873 and the seeds 910389, 963079 and 265034, drawn at random before the runs.
+### On 03a9873
+
+Three runs of `chaos-small`, side by side, with seeds drawn at random beforehand. Each took seven to eight minutes on the same machine, at a load average of about 30 to 140.
+
+**All three failed one rule of P3, `no-reread-below-commit`, and no other.** No seed was run again.
+
+| Seed | Records | Transactions | Violations | After |
+|---|---|---|---|---|
+| 910389 | 693,525 | 9,620 | 22 | Each of its three unclean elections |
+| 963079 | 596,052 | 7,717 | 7 | Its one unclean election |
+| 265034 | 609,835 | 8,154 | 9 | The second of its two |
+
+In all 38, `group-9` read a partition again from offset 0. It is the member on the classic protocol that commits without leader epochs. The clients' records show the same for each:
+
+- It happened 7 to 13 s after the writer's own unclean election, with no flip in between.
+- The group's last commit lay in that election's tear, and past every offset that had been acknowledged since.
+
+In the two runs whose coordinator logs were read, the group had rebalanced under a second before.
+
+**The likely cause is a gap in the drill.** The member resumes from a commit that has no epoch to validate, is told that it is out of range, and `auto.offset.reset=earliest`
+sends it to the start, as on one stock cluster. `GroupCheck.startedOver` excuses exactly that, but needs an `OutOfRange` event. Light groups and direct readers record one, and `StockGroup` resets silently.
+Offsets that the product had lost would look alike, but would not spare the partitions without a tear. Neither a fix nor a control on stock Kafka confirms this, and it is not known why the first two runs did not show it.
+
+The better mend is for `StockGroup` to reset by itself and record it, as `DirectReader` does, since `ExpiryCheck` then judges each reset against the tear.
