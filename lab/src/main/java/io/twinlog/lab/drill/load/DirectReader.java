@@ -2,23 +2,15 @@ package io.twinlog.lab.drill.load;
 
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
-import io.twinlog.lab.drill.record.Clock;
-import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Stopped;
-import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 
 /** A stock consumer of one cluster's own copy: a watcher during the run, or a scanner after it. */
 final class DirectReader extends Worker {
-    /** The cluster may be away for as long as the drill likes. */
-    private static final Duration LOOKUP_LIMIT = Duration.ofMinutes(10);
 
     private final List<TopicPartition> partitions;
 
@@ -54,7 +46,7 @@ final class DirectReader extends Worker {
                 try {
                     drain.poll().forEach(record -> stage.events.accept(stage.read(client, record)));
                 } catch (OffsetOutOfRangeException e) {
-                    reposition(consumer, e);
+                    Resets.reposition(stage, client, consumer, e);
                 }
             }
             for (TopicPartition partition : partitions) {
@@ -62,19 +54,5 @@ final class DirectReader extends Worker {
                         stage.layout.number(partition), client, drain.position(partition), drain.end(partition)));
             }
         }
-    }
-
-    /** Does what Kafka's own reset would, and notes what retention took before this reader got to it. */
-    private void reposition(KafkaConsumer<byte[], byte[]> consumer, OffsetOutOfRangeException error) {
-        Map<TopicPartition, Long> lost = new HashMap<>(error.offsetOutOfRangePartitions());
-        if (error instanceof LogTruncationException truncation) {
-            truncation.divergentOffsets().forEach(consumer::seek);
-            lost.keySet().removeAll(truncation.divergentOffsets().keySet());
-        }
-        consumer.beginningOffsets(lost.keySet(), LOOKUP_LIMIT).forEach((partition, start) -> {
-            stage.events.accept(new OutOfRange(
-                    stage.layout.number(partition), client, lost.getOrDefault(partition, 0L), start, Clock.nowUs()));
-            consumer.seek(partition, start);
-        });
     }
 }

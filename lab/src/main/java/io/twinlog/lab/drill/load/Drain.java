@@ -1,5 +1,6 @@
 package io.twinlog.lab.drill.load;
 
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
 import java.time.Duration;
@@ -7,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -53,7 +53,7 @@ final class Drain {
     long position(TopicPartition partition) {
         try {
             return consumer.position(partition, Duration.ofMillis(100));
-        } catch (TimeoutException | OffsetOutOfRangeException e) {
+        } catch (TimeoutException | InvalidOffsetException e) {
             return -1;
         }
     }

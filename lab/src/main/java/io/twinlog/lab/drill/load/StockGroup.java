@@ -1,5 +1,8 @@
 package io.twinlog.lab.drill.load;
 
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
@@ -42,6 +45,10 @@ final class StockGroup extends Worker {
         if (client.habit() == Client.Habit.STATIC_ID) {
             settings.put("group.instance.id", layout.kafkaName(client));
         }
+        if (client.habit() == Client.Habit.COMMITS_WITHOUT_EPOCHS) {
+            // After an unclean election such a commit can lie outside the log, and the checker must hear of that.
+            settings.put("auto.offset.reset", "none");
+        }
         try (var consumer = stage.consumer(client, settings)) {
             List<TopicPartition> partitions =
                     layout.partitionsOf(client).mapToObj(layout::name).toList();
@@ -60,7 +67,7 @@ final class StockGroup extends Worker {
             long resumeUs = Clock.nowUs() + stage.random(client).nextLong(RESUME_US);
             Drain drain = new Drain(layout, consumer, stage.finalEnds);
             while (!drain.over()) {
-                for (var record : drain.poll()) {
+                for (var record : poll(drain, consumer)) {
                     stage.events.accept(stage.read(client, record));
                     processed.put(
                             new TopicPartition(record.topic(), record.partition()),
@@ -91,6 +98,17 @@ final class StockGroup extends Worker {
                 }
             }
         }
+    }
+
+    private ConsumerRecords<byte[], byte[]> poll(Drain drain, KafkaConsumer<byte[], byte[]> consumer) {
+        try {
+            return drain.poll();
+        } catch (NoOffsetForPartitionException e) {
+            consumer.seekToBeginning(e.partitions());
+        } catch (OffsetOutOfRangeException e) {
+            Resets.reposition(stage, client, consumer, e);
+        }
+        return ConsumerRecords.empty();
     }
 
     /** What an application that commits its own offsets must do. */
