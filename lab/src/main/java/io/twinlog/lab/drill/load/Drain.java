@@ -1,12 +1,12 @@
 package io.twinlog.lab.drill.load;
 
-import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
