@@ -4,7 +4,7 @@
 checker. A test that is edited beside its fix can be edited until it passes. So a model that wrote none of the code read every such
 change since 0.2.1 (eb40e25) against the promises, listed the promises afresh, and ran drills with seeds fixed beforehand.
 Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail. The first reading ends at cb8493b, and "mended" means by then.
-A second one, by another model that wrote none of it, covers [the changes up to 8a1b57a](#changes-after-cb8493b).
+A second one, by another model that wrote none of it, covers [the changes up to 1d81def](#changes-after-cb8493b).
 
 ## The checker's changes
 
@@ -65,7 +65,7 @@ No seed or time limit was eased. One workload was, in `AcknowledgedWrites`. The 
 | `ReadinessIT` sets the share groups' defaults too | Sound. Kafka wants each default within its limits. The limits that `check` must name are listed before that, and no assertion changed |
 | `RunningClientsIT` lets kafka-python read again (8761e40, just before cb8493b) | **Looser than its control.** Stock Kafka is reported to repeat one to three records after a broker's death, and the failure was six at a switchover, with no cause sought. The check was dropped for that library and not bounded, so nothing checks the manual's "a few". P3 allows repeats, and the check for skips stays |
 | `AcknowledgedWrites` awaits its send before it commits | **An easier workload after a failure,** with the same assertions. `LossIT` hung once before its first failover, and the coordinator had logged a commit in state `EMPTY`. Kafka's `Sender` reads `hasIncomplete()` before it takes the lock under which it picks `EndTxn`, so a commit can overtake its record. That this happened is inferred, and was not reproduced on stock Kafka |
-| `Specimens` builds a valid `NameClusters` | Sound. The record refuses the names that were drawn for it. Its null names are no longer drawn |
+| `Specimens` builds a valid `NameClusters` | Sound. The record refuses the names that were drawn for it |
 | `StreamsThreadsIT`, and new cases in `LogSimulationTest`, `LostTransactionsTest` and `WitnessServerTest` | Additions, each of which can fail. `StreamsThreadsIT` provokes a race, so a pass does not prove its absence |
 
 ## The promises, and what checks them
@@ -103,7 +103,7 @@ Names in lower case are rules of the drill. The suite runs the `smoke` and `chao
 - **A restored writer and an automatic failover under load.** Both are tested only on quiet pairs and in simulations.
 - **Deletions that stop waiting after ten minutes** have a unit test, but their `early-deletion` event has none. Neither has `equal-node-ids`.
 - **Only by name, outside the suite:** chains of clusters, full disks, failed log directories and growth over fifty flips. Clock rates that differ are only simulated.
-- **The README's figures** are single measurements, and those at full size predate this release.
+- **The README's figures** at full size come from one run.
 
 ## Drills
 
@@ -143,6 +143,7 @@ In the two runs whose coordinator logs were read, the group had rebalanced under
 
 **The likely cause is a gap in the drill.** The member resumes from a commit that has no epoch to validate, is told that it is out of range, and `auto.offset.reset=earliest`
 sends it to the start, as on one stock cluster. `GroupCheck.startedOver` excuses exactly that, but needs an `OutOfRange` event. Light groups and direct readers record one, and `StockGroup` resets silently.
-Offsets that the product had lost would look alike, but would not spare the partitions without a tear. Neither a fix nor a control on stock Kafka confirms this, and it is not known why the first two runs did not show it.
+Offsets that the product had lost would look alike, but would not spare the partitions without a tear. Neither a run with a fix nor a control on stock Kafka confirms this, and it is not known why the first two runs did not show it.
 
-The better mend is for `StockGroup` to reset by itself and record it, as `DirectReader` does, since `ExpiryCheck` then judges each reset against the tear.
+Since b2961c1 such members reset by themselves and record it. By reading, that is sound and changes no rule: `ExpiryCheck` fails a reset that no tear explains,
+and a member that finds no offset records nothing, so lost offsets still fail. None of these five runs had that change.
