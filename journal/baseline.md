@@ -11,7 +11,7 @@ It is a yardstick, not a release to run: it lacks the fixes in [abort-index.md](
 
 ## Flips, in turn with later commits
 
-The profile and the main table are in [the performance page](../docs/performance.md#against-the-baseline). We wanted 12,000 partitions and a machine
+The profile and the main table are in [the figures of 0.2](figures-0.2.md#against-the-baseline). We wanted 12,000 partitions and a machine
 with CPU to spare, and got neither. In one trial of the baseline at 12,000, on a shared machine, the rejoin was still aligning when we stopped it after
 90 s. At 6,000 it took 30 s there, so we chose that size. (That trial broke P5: one record of an aborted transaction was read as committed.) But even 2 MB/s then left only 2 to 12% of an otherwise idle machine's CPU free, on both commits.
 

@@ -130,7 +130,7 @@ had three catch-ups of 1 GB first. The steady rows of 0.1.0 come from cold windo
 
 The [baseline](baseline.md) and aaebd12 ran in turn, each with its own benchmark: 45 s of warm-up, two steady windows of 15 s, two catch-ups of 1.5 GB
 and a failover. The newer benchmark also warms its readers, and reads every copy between steps. The ratios are in
-[the performance page](../docs/performance.md#beside-mirrormaker-2). The host took much CPU away from the baseline's first run.
+[the figures of 0.2](figures-0.2.md#beside-mirrormaker-2). The host took much CPU away from the baseline's first run.
 
 | Twinlog, by run | Baseline | aaebd12 |
 |---|---|---|
@@ -159,7 +159,7 @@ probably what ended the five-pair runs. Lowering `retention.ms` for a moment wou
 ## A 40 ms beat
 
 Commits 0310242 (20 ms) and 0aa8ca2 (40 ms) ran in turn on an idle 32-core machine, with the commands for
-[commits](../docs/performance.md#commits) and for [small records](../docs/performance.md#two-million-small-records-a-second).
+[commits](figures-0.2.md#commits) and for [small records](figures-0.2.md#two-million-small-records-a-second).
 
 | | 20 ms | 40 ms |
 |---|---|---|
