@@ -45,4 +45,4 @@ The second run had both fixes and no such error. Retiring the transactions still
   run the age swung between 0.6 and 7 s during the warm-up, before any flip. The cause is not known, and a regression is not ruled out. Running both releases on one set of machines would tell.
 - The second run's failover lost about thirty times as many records as the first's, at the same rate.
 - One switchover of the first run waited 8.8 s in its check, 20 s after the one before. Clients were not paused meanwhile.
-- At 2 x 48 the phases from the fence to the open sum to 1.0 to 2.0 s, against 0.2 s with 1,000 partitions on one machine. No stacks were sampled.
+- At 2 x 48 the phases after the check, some of which overlap, sum to 1.2 to 2.3 s, against 0.3 s with 1,000 partitions on one machine. No stacks were sampled.
