@@ -56,7 +56,7 @@ final class GroupCheck implements Check {
                 if (index > next) {
                     explainSkip(partition, read, expected.subList(next, index), reached);
                 } else if (index < next && read.offset() <= previousOffset) {
-                    requireUncommitted(partition, read);
+                    requireUncommitted(partition, read, previousUs);
                     places.wentBack(partition, read, previousUs);
                 }
                 next = Math.max(next, index + 1);
@@ -127,16 +127,16 @@ final class GroupCheck implements Check {
     }
 
     /** A group that does not validate its offset starts from the beginning once told that it is outside the log. */
-    private static boolean startedOver(PartitionHistory partition, Committed commit, Read read) {
+    private static boolean startedOver(PartitionHistory partition, Committed commit, Read read, long previousUs) {
         return partition.resets.stream()
                 .anyMatch(reset -> reset.reader().equals(read.reader())
                         && reset.offset() >= commit.offset()
-                        && reset.atUs() > commit.sentUs()
+                        && reset.atUs() > Math.max(commit.sentUs(), previousUs)
                         && reset.atUs() < read.atUs());
     }
 
     /** The group went back: it may go no further than its last commit that must have been kept. */
-    private void requireUncommitted(PartitionHistory partition, Read read) {
+    private void requireUncommitted(PartitionHistory partition, Read read, long previousUs) {
         Excuses excuses = evidence.excuses();
         partition.commits.getOrDefault(read.reader(), List.of()).stream()
                 .filter(commit -> commit.doneUs() < read.atUs())
@@ -144,7 +144,7 @@ final class GroupCheck implements Check {
                         || !(excuses.commitUndone(commit, read) || partition.tears.undone(commit, read)))
                 .max(Comparator.comparingLong(Committed::sentUs))
                 .filter(commit -> commit.offset() > read.offset()
-                        && !startedOver(partition, commit, read)
+                        && !startedOver(partition, commit, read, previousUs)
                         && !(excuses.troubled(read.atUs()) && overtaken(partition, commit, read)))
                 .ifPresent(commit -> partition.report(
                         Rule.NO_REREAD_BELOW_COMMIT,
