@@ -1,10 +1,10 @@
-# Checking 0.3.0: changed tests, promises without a check, and five drills
+# Checking 0.3.0: changed tests, promises without a check, and eight drills
 
 **Problem.** Release 0.3.0 changed behaviour that existing tests pinned, so the same commits changed those tests and the drill's
 checker. A test that is edited beside its fix can be edited until it passes. So a model that wrote none of the code read every such
 change since 0.2.1 (eb40e25) against the promises, listed the promises afresh, and ran drills with seeds fixed beforehand.
-Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted to see a new test fail. The first reading ends at cb8493b, and "mended" means by then.
-A second one, by another model that wrote none of it, covers [the changes up to 1d81def](#changes-after-cb8493b).
+Every judgement here is model-made, and comes from reading unless it gives a run. No fault was planted in the product to see a new test fail. The first reading ends at cb8493b, and "mended" means by then.
+A second one, by another model that wrote none of it, covers [the changes up to 1d81def](#changes-after-cb8493b). A third covers [the recorded resets](#the-recorded-resets) and the last three drills.
 
 ## The checker's changes
 
@@ -145,5 +145,25 @@ In the two runs whose coordinator logs were read, the group had rebalanced under
 sends it to the start, as on one stock cluster. `GroupCheck.startedOver` excuses exactly that, but needs an `OutOfRange` event. Light groups and direct readers record one, and `StockGroup` resets silently.
 Offsets that the product had lost would look alike, but would not spare the partitions without a tear. Neither a run with a fix nor a control on stock Kafka confirms this, and it is not known why the first two runs did not show it.
 
-Since b2961c1 such members reset by themselves and record it. By reading, that is sound and changes no rule: `ExpiryCheck` fails a reset that no tear explains,
-and a member that finds no offset records nothing, so lost offsets still fail. None of these five runs had that change.
+### The recorded resets
+
+Since b2961c1 such members reset by themselves and record it. None of the five runs above had that change.
+
+**The change is sound, but the excuse that it reaches was too wide.** It alters no rule. `ExpiryCheck` fails a reset that no tear explains, and a member that finds no offset records nothing.
+
+It accounts for seed 910389's last eight violations, which lie close to a failover. They came at 07:26:14, 7.2 s after the election and 4.5 s before the failover began.
+In each of those partitions a light group was told within 0.1 s that its own offset was out of range. After the failover the member resumed near its commits.
+
+The three recordings were checked again, with events added in memory. The added resets are inferred: each names the member's last commit. The replay judged the clients' records only, and not the rate.
+
+| Added | Violations | If a reset excuses only the next read |
+|---|---|---|
+| Nothing (910389) | 22, as in the run | Not tried |
+| A reset before each re-read (all three) | 0 of 38 | 0 of 38 |
+| Those, and a planted return to offset 0 after 910389's last failover, in a partition without a reset | Caught | Not tried |
+| The same in a partition with a reset | **Missed** | Caught |
+
+`GroupCheck.startedOver` let one reset excuse every re-read until the next commit that must be kept. In `failover-unclean` the failover may undo all commits since the reset,
+so an offset that it lost there passed. Light groups already had that gap, and b2961c1 extended it to these members. No recording shows such a loss.
+
+The checker also takes the broker's word that an offset within the tear is out of range, and does not compare it with the log's end.
