@@ -107,7 +107,7 @@ Names in lower case are rules of the drill. The suite runs the `smoke` and `chao
 
 ## Drills
 
-All five runs failed. Every cause points to the drill and not the product, but no fresh seed of `chaos-small` has passed here.
+The first five runs failed, and every cause points to the drill and not the product. After the drill was mended, [three fresh seeds passed](#on-b04d26a).
 
 ### On cb8493b
 
@@ -167,3 +167,18 @@ The three recordings were checked again, with events added in memory. The added 
 so an offset that it lost there passed. Light groups already had that gap, and b2961c1 extended it to these members. No recording shows such a loss.
 
 The checker also takes the broker's word that an offset within the tear is out of range, and does not compare it with the log's end.
+
+### On b04d26a
+
+Three runs of `chaos-small`, side by side, with seeds drawn at random beforehand. Each took about seven minutes on the same machine, at a load average that reached at least 165.
+
+**All three passed.** No seed was run again. Each had two switchovers, three failovers and two unclean elections.
+
+| Seed | Last failover | Records | Transactions | Resets that `group-9` recorded | Violations |
+|---|---|---|---|---|---|
+| 701367 | `failover-power-loss` | 617,365 | 8,004 | 7 | 0 |
+| 637523 | `failover-unclean` | 586,216 | 7,513 | 9 | 0 |
+| 716002 | `failover-unclean` | 608,696 | 7,028 | 16 | 0 |
+
+Each run met the case that failed the three before it, and the member was indeed told that an offset within a tear was out of range. There is still no control on stock Kafka.
+The checker of b04d26a has the wide excuse, but the passes do not rest on it: the clients' records also pass when a reset excuses only the next read.
