@@ -164,7 +164,7 @@ The three recordings were checked again, with events added in memory. The added 
 | The same in a partition with a reset | **Missed** | Caught |
 
 `GroupCheck.startedOver` let one reset excuse every re-read until the next commit that must be kept. In `failover-unclean` the failover may undo all commits since the reset,
-so an offset that it lost there passed. Light groups already had that gap, and b2961c1 extended it to these members. No recording shows such a loss.
+so an offset that it lost there passed. Light groups already had that gap, and b2961c1 extended it to these members. No recording shows such a loss. Since ee4c8e6 a reset excuses only the next read.
 
 The checker also takes the broker's word that an offset within the tear is out of range, and does not compare it with the log's end.
 
