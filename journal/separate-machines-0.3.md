@@ -46,3 +46,25 @@ The second run had both fixes and no such error. Retiring the transactions still
 - The second run's failover lost about thirty times as many records as the first's, at the same rate.
 - One switchover of the first run waited 8.8 s in its check, 20 s after the one before. Clients were not paused meanwhile.
 - At 2 x 48 the phases after the check, some of which overlap, sum to 1.2 to 2.3 s, against 0.3 s with 1,000 partitions on one machine. No stacks were sampled.
+
+## Side by side with 0.2.1
+
+The runs above left open whether the machines or the code made lag worse. So both releases then ran the same profile on one set of 2 x 48 machines, 0.2.1 first, once each.
+Each used its own drill; that of ed0e81e adds a plain pipeline and the members' habits. Every promise held in both. The age is from `status`, asked again 2 s after each answer.
+
+| | eb40e25 | ed0e81e |
+|---|---|---|
+| The point's age before the switchover, s | 1.2, 0.9, 1.4, 1.9, 0.9, 0.9 | 1.5, 1.7, 1.3, 0.7, 1.0, 1.4 |
+| After it, where known | 4.7, 3.8, 1.2, 1.5, 1.6, 1.5, 1.8, 1.2, 0.9 | 7.6, 8.3, 6.3, 8.0, 4.1, 4.3, 2.2, 3.0 |
+| `lag_ms`; `recovery_point_age_ms` | 2,320; 1,299 | 9,494; 6,484 |
+| `produce_p99_ms` | 432 | 412 |
+| The last write; the last read, s | 5.65; 6.23 | 6.42; 6.55 |
+| `switchover_write_gap_s` | 3.05 | 3.06 |
+| `transactions_resume_s`; `commit_wait_s` | 24.4; 9.0 | 18.6; 7.6 |
+| The check; the drain, ms | 406; 751 | 1,541; none |
+
+**It is the code, and it is the new standby's first half minute.** Steady running looks the same, and the earlier runs of 0.3.0 showed the same rise after their switchovers. The gains of one machine do not show
+at this size: the drain is gone, but the check takes longer than the drain did.
+
+Nothing was profiled. What is new for a standby that has just begun: it proves each prefix by its last batch, feeds change their pace and move quiet partitions to another session, its followers get all copies every
+two seconds, and its driver starts the stream of positions. The feeds' sessions and the followers' period were never timed, so look there first.
