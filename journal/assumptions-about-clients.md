@@ -68,7 +68,18 @@ The rule first applied to every client but Java's. One that dials anew for each 
 So it now goes by the library's name.
 
 kcat 1.7.1 exited at one of four switchovers with equal IDs. Its log shows librdkafka closing its own sockets when the node's address changed, and reporting that all brokers were down, which kcat takes as
-fatal. Any answer that moves an ID does that. Giving one cluster's brokers aliases would not, but every leader hint, coordinator and admin request would have to be translated. So `check` warns instead.
+fatal. Any answer that moves an ID does that. Giving one cluster's brokers aliases would not, but every leader hint, coordinator and admin request would have to be translated. So release 0.3.0 only warned.
+
+"Any answer" was wrong. kcat's librdkafka 2.0.2 looks a listed broker up by its ID, and failing that by its address, and in the second case only renumbers the socket. So each cluster now has aliases of its own, and they are listed first: the old writer's
+socket takes its alias, which frees the ID for the new writer's socket. That left two causes, both for members. That version counts a coordinator that it has given up as a broker that is down, so one more closed socket is enough.
+We closed connections that came back, which only Java needs. And a coordinator's look-up could come before the metadata, and move the ID after all. librdkafka before 2.10 is now given its group's coordinator under the alias.
+
+| One broker a side, six switchovers, six busy kcats and two idle ones | Exits |
+|---|---|
+| Release 0.3.0's answers | 29 |
+| Aliases of their own, listed first | 0, but a member exited in another run, at the third switchover |
+| And no closing | 0 among eight members. In `KcatIT` a member exited at the fourth switchover, at a load average of 225. That the look-up came first is inferred |
+| And the coordinator's alias | None in `KcatIT` |
 
 ### A new epoch whose answer was lost
 

@@ -40,6 +40,8 @@ handover, would hide it wholly, but then every handover would come with a lease 
 
 ## The one-message handover was not built
 
+It [was, later](one-message-handover.md).
+
 It would let the standby seal as soon as it holds the final point, and take two of the pause's five one-way trips away. On paper it broke one thing that the present
 order gives for nothing. Today a handover proves that the standby has stored the fence's term, so a standby that still sees its writer open can rule a handover out, and
 may grant its own leases after a failover. With one message the old writer could be taking the link back while a standby that never heard of the fence fails over, and both

@@ -28,9 +28,9 @@ The first guess was the one in the fault list: `Selector` releases answers that 
 true, and they are now drained at once. **It was not the cause:** the same run still stalled three times for 10.4 s.
 
 The cause is in `Selector.poll`. With TLS, the answer to the login can sit in the channel's buffer behind a fetch's answer. `poll` skips its wait only if the last
-call "made read progress", and reads by the authenticator do not count. Kafka's own clients poll again and again, so they lose milliseconds. Twinlog waited out its whole
+call "made read progress", and reads by the authenticator do not count. Kafka's own clients were thought to lose only milliseconds, but [a producer seems to stall too](overlapping-requests.md#a-stall-at-a-new-login). Twinlog waited out its whole
 timeout. It now waits a millisecond at most while a login has bytes buffered. With a login every 3 s, two minutes then passed with no stall.
-`ConnectionsIT` runs the mirror through logins, but passed three times without this fix, so no test guards it.
+Running the mirror through logins passed three times without this fix. `ConnectionsIT` now has a proxy deliver both answers in one packet.
 
 ## Dialling
 
@@ -48,10 +48,13 @@ threads. So the builder that closed last stays open until the next one closes. W
 Each broker lists the other cluster's registered brokers every 10 s, and the driver stores the list with the link when it changes. Fenced brokers are included, or a rolling restart
 would write to the metadata log at each step, and a cluster with one live broker would be remembered as one address. Listing used to be done inside a call, and cost one call in each 30 s a round trip.
 
+An address that led to the wrong cluster stayed the preferred one for good, since its refusal counted as an answer. Only the readiness check's own listing moved it on, by accident:
+with that gone, a switchover ran out of time. Such a refusal now moves on to the next address.
+
 ## The witness
 
 The JDK's `HttpsServer` calls `getHostName` on each caller, and has no setting against it. Pointing the JVM at an empty hosts file would also stop it from resolving its own address. It now listens with Apache HttpCore.
-No test stages a slow name server; this rests on reading both libraries.
+`GatewaysIT` gives it a table of hosts that never answers.
 
 **The first version was wrong, and every local test passed.** It used HttpCore's blocking server, which I took to start a thread for each connection. It ran 15. With 2 x 48 brokers
 about 900 connections were open, so most waited: `check` said that the witness did not answer, and brokers kept their leases only because the standby granted them. A failover would have been refused.

@@ -42,10 +42,54 @@ requests in flight now share one wait of 500 ms, and one interval's bytes.
 
 Leaving level partitions out of a request halved their cost, from about 130 to 70 µs/s each, because Kafka still walks the session. The faster pace would have
 multiplied that walk by four. So the pace now counts the session's size, and a hundred or more quiet partitions move to a session of their own with one long poll a
-second. The standby's followers get all copies every two seconds and not twice a second. These three have not been timed.
+second. The standby's followers get all copies every two seconds and not twice a second. These three were not timed by themselves.
+
+## The writer's stream
+
+a6969e9 (0.3.0) against 3047d333, in which [the writer paces](the-writer-paces.md). The method is the same, and the writer's new stream threads count as serving. Each window is 5 to 8 s, after about 40 s of warming.
+This is all work of the release together. Bold figures are worse than every run of 0.3.0.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Lag at 1 MB/s, p50, ms | 36.5, 37.1, 36.6 | **40.9, 41.3, 40.3** |
+| Its p99 | 48, 46, 48 | **52, 49, 51** |
+| Lag at 8 MB/s, p50 | 55, 57, 57 | **61, 61, 59** |
+| Its p99 | 172, 199, 214 | 83, 91, **221** |
+| Lag at 42 MB/s, p50 | 63, 64, 63 | 57, 56, 61 |
+| Its p99 | 95, 96, 90 | 79, 78, 81 |
+| The same beside 3,000 idle partitions, p50 | 72, 73, 70 | 65, 69, 66 |
+| Its p99 | 128, 123, 103 | 90, 96, 88 |
+| 1 MB/s, the standby, CPU s/GB | 1,170, 1,331, 1,285 | 868, 864, 866 |
+| The writer, with taking the writes | 513, 622, 571 | 386, 391, 390 |
+| 8 MB/s, the standby | 175, 177, 176 | 168, 172, 153 |
+| The writer | 76, 80, 78 | **80.3**, 79, 70 |
+| 42 MB/s, the standby | 37, 41, 36 | **43, 44**, 39 |
+| The writer | 17.4, 19.9, 17.0 | 19.0, 19.7, 17.5 |
+| Connections | 1, 1, 1 | **3, 3**, 1 |
+| The same beside 3,000 idle partitions, the standby | 48, 49, 47 | **62, 58, 50** |
+| The writer | 17.5, 17.3, 17.1 | **18.8**, 16.9, 15.1 |
+| Connections | 2, 2, 2 | **5, 3**, 1 |
+| A backlog of 170 B batches, MB/s | 162, 176, 160 | 226, 204, 216 |
+| Serving it, CPU s/GB | 2.9, 2.9, 3.7 | 2.6, 2.6, 2.4 |
+| Receiving it | 5.4, 4.3, 5.6 | 5.2, 5.5, 5.2 |
+| A backlog of 65 KB batches, MB/s | 297, 364, 412 | 414, 380, 457 |
+| Serving it, CPU s/GB | 0.72, 0.77, 0.78 | **1.02, 1.15, 0.87** |
+| Receiving it | 1.45, 1.43, 1.34 | **1.55, 1.66, 1.47** |
+| A broker with no topics, the writer's, ms/s | 85, 94, 92 | **96, 99**, 93 |
+| The standby's | 94, 96, 94 | **100, 106, 97** |
+| An idle partition, with no traffic, the writer's whole process, µs/s | 25, 35, 32 | 28, 21, 22 |
+| The standby's leader | 28, 39, 36 | **47**, 38, **40** |
+| Its feed threads with 3,000 of them, ms/s | 9, 9, 8 | **33, 32, 31** |
+
+Nothing was profiled, so the causes below are guesses from these figures.
+
+- **Light traffic waits 4 ms longer and costs a third less.** That fits fewer, larger answers.
+- **The standby's CPU at 42 MB/s follows the number of connections.** The run that kept one is near 0.3.0. Why the others opened more is not known.
+- **Idle partitions add nothing that shows to a busy writer.** That window comes later, on warmer brokers, which could hide 40 µs/s.
+- **At 8 MB/s, 0.3.0 lags 18 ms more than b42ee20 did above.** The pace changed between the two, but they were not run in turn.
 
 ## Not done
 
 - Sending small answers from memory. An earlier spike cut the standby's CPU by 17%, and made the lag's p99 worse in six pairs of six with Kafka's default socket buffers.
-- A push from the writer. An idle partition is still read by each request that has to wait.
+- A push from the writer. It now [paces the stream](the-writer-paces.md), and reads only what changed.
 - The round trip is measured only when a feed connects. A running minimum would mistake a queue on the writer for distance, and lengthen that queue.

@@ -72,7 +72,8 @@ Only the [outages](automatic-failover.md#measured) and [the command's start](com
 - **Three one-way trips in the pause, where the floor has one.** The [one-message handover](automatic-failover.md#the-one-message-handover-was-not-built) could leave two writers.
 - **The cut and the settling precede the open,** and grow with the partitions. Opening first was not built.
 - **The check's round trip** adds to flip time, though not to the pause.
-- **A failover's readers are later.** They now join their groups again, which is the price of skipping nothing. That this is the cause is inferred.
+- **A failover's readers are later.** They now join their groups again, which is the price of skipping nothing. A client's log bore that out in one later run. A classic member had read 2 ms after the last write. One on the new protocol took 430 ms from finding its coordinator: about 90 ms
+  in requests, and the rest in four waits of up to 100 ms inside the client, before it reconciled, acknowledged, checked its offsets and fetched.
 - **Cold flips at 1,000 partitions are slower.** The cause was not looked for.
 - **Becoming promotable** takes four to nine times its floor. The old writer's rejoin was not timed by step.
 - None of the gain has been shown [at full size](separate-machines-0.3.md).

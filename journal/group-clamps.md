@@ -69,6 +69,15 @@ It is now doubted for 0.2.1's five minutes. Doubting it for good would lock out 
 - A producer's connection never reads the group, so a member's transaction without an epoch is believed once any connection has.
 - Kafka's tool is told that a new group does not exist, and then sets its offsets. That answer counts as having read the group.
 
+### Without the five minutes
+
+After those five minutes a stale first commit was stored, and a consumer that uses `assign()` may sleep for longer. From 0.4.0 the doubt has no end in time, so a group with no offset is treated like any other.
+Simply dropping the timer would have been wrong for members: one that had reconnected would have had its first commit lowered to a cut of months ago. So the settlement notes the partitions of the members that it keeps, and only those are doubted.
+Their commit still stores the cut, but they are now told that it failed.
+
+The price is the one above, for new groups too: a job that never reads its offsets needs one reset. Ending the doubt beyond the old writer's log end, as the rejoin finds it, was considered. But that end may be too low after a loss of power,
+and is unknown after a rebuild.
+
 ## Groups without offsets
 
 A failover used to dismiss the members of a group that had no offsets yet, since nothing showed that they give epochs. They rejoined,

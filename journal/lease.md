@@ -97,3 +97,10 @@ died a lease ago is replaced in under 0.5 s. The cuts used to hide behind the wa
 The one weakened rule became four: either grantor forgets its past, or only one is waited out. "A new controller forgets" was not found in
 20,000 seeds, since it needs the witness lost first, then the line, then the controller. With a fault that loses lines in turn, 5 of 4,000
 seeds give two writers.
+
+## A witness that falls behind
+
+At 2 x 48 brokers a witness on one slow core took 139 new TLS connections a second for over three minutes, and answered nobody. Each renewal
+opened a connection while earlier ones were pending, and gave up on it after 2 s, before its handshake was served. A broker now has one request under
+way while none is answered, and gives it 5 s: at most 19 handshakes a second from that pair. The price is that a witness which was silently cut off is
+noticed up to 2 s later when it returns. The fix has a test against a socket that does not answer, and has not been run at that size.

@@ -32,6 +32,29 @@ we have no client's log from those runs, so there it is an inference.
 
 No broker can change these rules once it is dead, so this is a limit of default clients, and the manual says so.
 
+## Keeping the socket to the standby
+
+Twinlog made this worse. A client that had got through to the standby was held for 3 s and then hung up on, if no failover had begun. It then had to win its chance again. And while only the line was cut, librdkafka
+repeated its request at the same standby until it timed out, beside a healthy writer: that failed a run of another test.
+
+A standby that has lost its writer now answers a held Metadata request from its last view of it. If the writer is well, the client goes there. If not, the client asks again on the socket that it has.
+
+| Option | Verdict |
+|---|---|
+| Name no leaders | The client would stop dialling the dead, but one beside a healthy writer would never leave the standby |
+| Name the last known leaders for good | A client whose leaders have all moved would have only the standby to ask |
+| Name them ten times on a connection, and then hang up | Chosen |
+
+The view is used only if the other cluster was writing when it was taken. A standby's epochs would strand the client. The gain among 48 brokers is reasoned, not measured, and the first chance must still be won.
+
+## Two addresses for each name
+
+After a failed dial the client tries the name's next address. So if each broker's advertised name also resolves to a broker of the other cluster, on the same port, the redials that cause the tail reach the standby. No client
+setting changes. The client then takes that broker for another, and with distinct node IDs nothing ever closed such a socket. So a standby now hangs up on a connection that keeps asking it for the writer's work for 3 s.
+
+Default Java 4.4 producers and members, with one real broker a side and the addresses in either order, went through two switchovers, a failover and a failback. At a load average near 180, a new record came through 0.3 and 0.6 s after the failover's command, and 3.3 s
+after the failback's, which are those 3 s. TLS, other libraries and 48 brokers were not run. A resolver that shuffles the addresses sends half of all new connections to the standby first, which costs 10 s each if it is silent. So this is no default.
+
 ## What failed
 
 The first version of the benchmark had all producers write in step, and gave tails of 1 to 13 s in no order.

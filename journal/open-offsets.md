@@ -18,6 +18,8 @@ The commit would have made the output visible and left the input's offsets behin
 
 The old writer aborts only once it has read the new writer's mark, so one that takes its link back still has the offsets.
 
-A marker that overtook the installation would be a no-op, and leave the offsets open for good. So a coordinator refuses markers while it is promoted and has not settled. A broker that
-has not even heard of the promotion refuses those of the producers that it last saw open in the shadow. What is left is a broker that was frozen from before a transaction's offsets were written until after the
-switchover, kept its leadership, and takes the marker before it reads either the metadata or the shadow.
+A marker that overtook the installation would be a no-op, and leave the offsets open for good. So a coordinator refuses markers while it is promoted and has not settled.
+
+A broker that was frozen may not even have heard of the promotion. Release 0.3.0 had it refuse the markers of producers that it had last seen open in the shadow, which missed a broker that had not read the shadow either.
+Now a standby asks its controller before it writes any marker that ends none of its own offsets, and refuses it if the link has moved on. Such markers are rare, so other transactions pay nothing. Making the switchover wait for every live
+coordinator would have done too, at the price of a frozen broker's session in the pause.

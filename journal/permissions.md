@@ -77,3 +77,16 @@ An isolated old writer acknowledged new, grown and deleted topics, and on a rest
 "Three seconds left" may arrive late. So a broker counts from a reading of the controller's clock that it already had, and delay only shortens the share.
 A controller that has just become active, or a link that has just opened, has no share for a moment. For five seconds it answers `NOT_CONTROLLER`, which makes Kafka's
 own forwarding try again, and only then refuses. An unclean election that was withheld runs with the next lease, since Kafka's own retry comes after five minutes.
+
+## One change costs one change (0.4.0)
+
+One ACL stored one note, but both drivers hashed and matched every permission again, and the writer resent its catalog of topics, whose digest held the permissions' revision.
+The revision now travels beside the catalog. Each step (reading the image, offering, merging) works only on the entries that differ from its last input.
+
+Finding those is still a pass over a map, comparing references. Kafka's own deltas would avoid it, but must be collected on every broker in case it becomes the driver, and
+Kafka itself copies all ACLs for each change. The gain was not timed.
+
+## Grants that widen with the last link (0.4.0)
+
+A wildcard that has crossed is narrowed only while there is a link. Keeping the narrowing for good would leave a cluster without links that is not plain Kafka, and the agent's removal would widen it anyway.
+Deleting such grants would lock out the applications of a cluster that had become the writer. So `link delete` names them and refuses.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In release 0.2.1, with a round trip of 60 ms, the recovery point was 145 ms old against a floor of 40 and a target of 80. Half
+In release 0.2.1, with a round trip of 60 ms, the recovery point was 145 ms old (202 at p99) against a floor of 40 and a target of 80. Half
 of that was the wait for the next pass, and Kafka's linger at the controller. Steady transactions grew the standby's metadata log by
 11 KB/s and its controller's log file by 460 MB a day. An empty broker cost five times stock Kafka's CPU.
 

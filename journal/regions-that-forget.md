@@ -55,7 +55,23 @@ skip, since its cut needs the recovery point of its own generation. So when both
 
 After a replacement and one more switchover, the rejoin waited for ever at "replacing group offsets". The survivor still had its copy of the lost cluster's
 `__consumer_offsets`, and the new cluster wrote that log again from epoch 0, so the old copy passed for its beginning. The writer now deletes its shadows when it
-replaces a standby, and when it sees the other's state go backwards. A restore that no driver sees, because the writer's driver moved meanwhile, is missed.
+replaces a standby, and when it sees the other's state go backwards.
 
 A cluster that forgets also issues its producer IDs again, while their first owners run on. Each broker's start now moves the next ID up to a floor that
-grows by one each millisecond. This was reasoned, not staged.
+grows by one each millisecond.
+
+## Backups older than a setting (0.4.0)
+
+**A second link.** The range of producer IDs tells only whether a cluster ever had a link. So a backup from before its second one stayed open beside that link's
+writer. The controller now lists the links that it deletes. Earlier releases kept no list, and closing a cluster for a link that it deleted under one of
+them would be an outage. So the other cluster says whether a deletion would show: it notes when both had the link under 0.4.0.
+
+**A witness.** The change raises the term, and the heartbeat takes that to the old witness, but only if it answers then. One that was cut off and did not restart
+still grants to a backup. Letting a witness forget a quiet link would close this, but also costs a lone writer its witness after each long outage. Instead both drivers
+keep the old address and tell it the link's new seat once it answers, which makes it forget the old one.
+
+**The restore that no driver saw** needed no change. Since logs are compared by their batches, and shadows are too, an old shadow no longer passes for the
+beginning of the restored log. `LostRegionIT` now stages it, with the floor of producer IDs.
+
+**A closed cluster still greeted.** Twice in a row under load, a new producer never reached the healthy writer. The writer named the standby's broker, the emptied standby answered its `ApiVersions`
+with "wrong cluster, bootstrap again", and the client dropped every connection. A thread dump showed it waiting for the answer to an `InitProducerId`, presumably one that went with them. It now hangs up on a greeting that names a cluster.

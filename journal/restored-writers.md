@@ -60,3 +60,24 @@ Trusting `cleanup.policy` would have been simpler, but a topic that was once com
 | **Hard links on the leader, put back by the cut** | Chosen. It costs nothing until it is needed, and then one pass over that partition |
 
 Followers keep none: they empty themselves on a diverging answer, which can come before the metadata says why.
+
+## A restored writer that can no longer show its records
+
+If it had compacted or deleted the batch that is compared, nothing contradicted the copy. After `accept-restore` the standby then emptied it, or
+followed the log start over it, with no quarantine.
+
+| Option | |
+|---|---|
+| Count every hole as a difference | Every long outage would list a whole compacted log as lost |
+| Compare the last batch that both still have | Proves nothing about those after it |
+| Do so for the rest of a generation with a restore, or for an hour | The first is the same fault for months; the second misses a partition without a leader |
+| **Do so for each copy until it has followed the accepted writer** | Chosen. The standby stores the restore before the writer can accept it, and then the copies that are proven |
+
+A rejoin uses the same rule, if the old writer's last counter is below the one that its successor stored. The price is a quarantine that can hold records which were not lost.
+
+## The last second stays a loss of power
+
+A snapshot with the standby's counter holds exactly what a loss of power at that moment could leave, so no rule can tell them apart. Only a commit on
+both controllers before each fetch could. Raising the counter before the first fetch in each new epoch would rule out an epoch that is issued twice within
+that second, but every election and switchover would then wait for both controllers. Not built. The simulation now restores into that second, without an
+election in it, and the records go to quarantine.

@@ -20,6 +20,7 @@ The command's start took up to 1.4 s, with a cold class archive.
 | Rejoin; retiring transactions; waiting for a usable point, s | 19.5; 2.8; 11.0 | 49.9; 42.4; 0.05 | 35.8; 12.6; 11.7 |
 | Lag; the point's age, p99, ms | 836; 677 | 5,914; 5,390 | 9,338; 7,422 |
 | Produce; commit, p99, ms | 200; 726 | 280; 975 | 492; 1,745 |
+| `metadata_requests_per_client` | | | 10 |
 | Records checked, millions | 2.2 | 29.1 | 13.9 |
 | The check | **Failed P6** | P1 to P6 held; **failed `no-unexplained-error`** | Every rule held |
 
@@ -63,8 +64,7 @@ Each used its own drill; that of ed0e81e adds a plain pipeline and the members' 
 | `transactions_resume_s`; `commit_wait_s` | 24.4; 9.0 | 18.6; 7.6 |
 | The check; the drain, ms | 406; 751 | 1,541; none |
 
-**It is the code, and it is the new standby's first half minute.** Steady running looks the same, and the earlier runs of 0.3.0 showed the same rise after their switchovers. The gains of one machine do not show
+**In this one pair of runs, the new standby's first half minute was worse in 0.3.0.** Steady running looked the same, and the earlier runs of 0.3.0 showed the same rise after their switchovers. The gains of one machine do not show
 at this size: the drain is gone, but the check takes longer than the drain did.
 
-Nothing was profiled. What is new for a standby that has just begun: it proves each prefix by its last batch, feeds change their pace and move quiet partitions to another session, its followers get all copies every
-two seconds, and its driver starts the stream of positions. The feeds' sessions and the followers' period were never timed, so look there first.
+Nothing was profiled then, so one run each could not show that the code was the cause. A later profile [found it](the-writer-paces.md), in the feed's pace. It needs no flip, and need not pass.

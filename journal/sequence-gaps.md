@@ -122,3 +122,14 @@ version 1 aborted the same transaction about 180 times until the drill gave up. 
 transaction, and every refusal in the logs was Kafka's. The election had discarded all of the producer's batches of its current epoch in one
 partition. The Java client asks for a new epoch after such an error only if it is not already committing, and the pipeline's sends always failed
 inside its commit. The drill still fails for it, since no allowance can tell it from a stall of ours. That `flush` avoids it is read from the client's code, not tried.
+
+## A gap after a switchover
+
+The `smoke` drill with librdkafka, on an overloaded machine, lost 32 acknowledged records in two partitions, each at a switchover. All were "acknowledged" at offset -1, in the same millisecond as the producer's next record.
+That is librdkafka's implicit acknowledgement: a success makes it report every earlier batch as stored. So the new writer had let a later batch cross a gap.
+
+Both partitions had been stalled inside the client, for 19 s and 6 s, from a moment at which the writer refused writes, probably for a late lease. Why they stalled, and how the later batch passed the rule on refused connections, is **not known**.
+No broker logged a sequence error there. So two rules were added that do not depend on it:
+
+- The rule allowed a gap to any producer without a batch of this generation, although a switchover loses nothing. Now one that wrote in the generation before a switchover has no gap. Both cases were of that kind.
+- Where a gap can be real, librdkafka's batch is refused once. It then sends its first open batch again, and only that one may cross. This is from its source, and was not staged.

@@ -63,3 +63,5 @@ No lost write lay outside either bound, and no kept commit had a lost result. In
 since most groups' first commit was still waiting. The test now lets it cross first.
 
 The window's start is tight, and its end is not: a frozen writer might have acknowledged until its lease ended, 4 s later.
+
+`LossIT` at 38bfda8, on a busy machine: the bound held in all 20 failovers, which lost 3 to 542 acknowledged writes each. The window began 19 to 119 ms before the first lost write.

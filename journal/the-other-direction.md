@@ -21,3 +21,11 @@ A failed dial alone would make `check` fail for the seconds in which a dead brok
 confirms that the broker is up, and a second dial fails too.
 
 The witness is tried with a new TLS context each time. A new connection of the usual client would resume its session, and so never look at the certificate again.
+
+## Passwords, super users and following addresses (0.4.0)
+
+| What | First idea, and why not | Chosen |
+|---|---|---|
+| PLAIN passwords | A keyed hash with a fresh challenge is an oracle for guesses | 32 bits of PBKDF2 with a fixed salt, over TLS only. It says less than the SCRAM keys that cross |
+| `super.users` | Comparing the lists fails every pair whose brokers have their own principals | Only principals seen to produce or fetch on a following listener count |
+| Following addresses | Brokers often cannot reach them by design, so a plain try gives false alarms | A failure counts if the same try works with the clusters swapped: each dials its own, and each the other's |

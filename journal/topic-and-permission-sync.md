@@ -44,3 +44,9 @@ Making the standby equal to the writer would delete the standby's own ACLs, and 
 brokers log in with. Only adding would leave a revoked grant in force after a failover. So the standby keeps a ledger of
 fingerprints of what both have had, and changes only that. The writer sends the ledger from its own time as a standby,
 which carries a revocation to an old writer that was down.
+
+## Inherited defaults on the new writer (0.4.0)
+
+With defaults of 7 days and 1 day, a switchover left 7 days set on each topic, and raising the new writer's default to 30 changed nothing. Removing the setting at the flip would delete six
+days of records. So the link remembers which default it replaced, and the setting goes once that has changed. It waits until every registered broker has the new default, since in a rolling
+restart one with the old would delete what the others keep.

@@ -45,3 +45,12 @@ are appended and before it commits, and aborts if another value of a key got in.
 Without transactions a kill would block nobody, but two replays could then run at once and write a record twice. The shared transactional ID is the
 only lock that Kafka offers. So transactions stay, hold 4 MB each, and time out after 10 s. Kafka looks for timeouts every 10 s, hence up to 20 s
 after SIGKILL.
+
+## Version 1 producers with an open part (0.4.0)
+
+A busy producer nearly always has a transaction open, so refusing all such producers left version 1 without replay. Its coordinator begins a transaction only after the last has
+all its markers. So if its last transaction did not commit, what lacks a marker belongs to that one, unless a power failure took a log's end. Version 1 has no number to
+check that with, so times stand in, and can only refuse: no commit marker may be later than the open transaction's start, and each partition of a lost commit needs a marker no earlier than that
+commit's decision. Clocks of one cluster that differ by more than a few milliseconds cause a refusal, or can hide a torn transaction shorter than their difference.
+
+Reading this showed a tear: `--transactions open` committed the unmarked half of a commit whose other half was refused. Now both are refused alone, and together they are one transaction.

@@ -45,6 +45,7 @@ final class LinkText {
                   Following listeners:  %s
                   Catch-up limit:       %s
                   Automatic failover:   %s
+                  Zero loss:            %s
                 """.formatted(
                         spec.name(),
                         spec.paused() ? " (paused)" : "",
@@ -60,7 +61,8 @@ final class LinkText {
                         filter(spec.principals()),
                         orNone(spec.followingListeners()),
                         throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker",
-                        PolicyOptions.describe(spec.failover()));
+                        PolicyOptions.describe(spec.failover()),
+                        PolicyOptions.describe(spec.zeroLoss()));
     }
 
     static String filter(NameFilter filter) {

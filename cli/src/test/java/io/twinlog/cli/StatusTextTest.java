@@ -67,6 +67,7 @@ class StatusTextTest {
                 Map.of(),
                 syncs,
                 problems,
-                Map.of("broker 1", "0.3.0", "witness", "0.3.0"));
+                Map.of("broker 1", "0.3.0", "witness", "0.3.0"),
+                LinkStatus.ASYNCHRONOUS);
     }
 }

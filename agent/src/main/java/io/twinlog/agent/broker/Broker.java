@@ -2,8 +2,6 @@ package io.twinlog.agent.broker;
 
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
-import io.twinlog.agent.controller.AgentFeature;
-import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
@@ -28,9 +26,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Twinlog inside one broker: what its components share. */
-public final class Broker implements LocalCluster {
+public final class Broker implements LocalBroker {
     private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
     private static final long APPLY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    static volatile @Nullable Broker running;
 
     private final BrokerServer server;
     private final Threads threads = new Threads();
@@ -44,7 +44,7 @@ public final class Broker implements LocalCluster {
     private volatile LinkView view = LinkView.EMPTY;
     private volatile LinkView applied = LinkView.EMPTY;
 
-    Broker(BrokerServer server, MetadataImage first) {
+    public Broker(BrokerServer server, MetadataImage first) {
         this.server = server;
         view = new LinkView(first, null);
         calls = new CallServer(server.clusterId(), threads.workers());
@@ -55,25 +55,24 @@ public final class Broker implements LocalCluster {
 
     /** The running broker, for hooks; null on a controller, and before the broker loads its logs. */
     public static @Nullable Broker running() {
-        return BrokerHooks.broker;
+        return running;
     }
 
-    void assemble() {
-        components = Components.of(this);
+    /** Makes this the running broker. */
+    public void start(List<Component> parts) {
+        components = parts;
         components.forEach(component -> services.putIfAbsent(component.getClass(), component));
-    }
-
-    void start() {
+        running = this;
         network.start();
         components.forEach(Component::start);
     }
 
-    void beforeMetadata(MetadataImage image) {
+    public void beforeMetadata(MetadataImage image) {
         view = new LinkView(image, view);
         components.forEach(component -> component.beforeMetadata(applied, view));
     }
 
-    void afterMetadata(MetadataDelta delta) {
+    public void afterMetadata(MetadataDelta delta) {
         for (Component component : components) {
             try {
                 component.afterMetadata(applied, view, delta);
@@ -87,18 +86,18 @@ public final class Broker implements LocalCluster {
         }
     }
 
-    void stop() {
+    public void stop() {
         components.forEach(Component::stop);
         threads.close();
         network.close();
     }
 
-    /** The latest view. Kafka may still be applying its leaders. */
+    @Override
     public LinkView view() {
         return view;
     }
 
-    /** Waits until Kafka has applied this state of a link, and fails if the link has moved on. */
+    @Override
     public Link awaitLink(LinkVersion wanted) throws InterruptedException {
         long deadline = System.nanoTime() + APPLY_WAIT_NANOS;
         synchronized (applying) {
@@ -130,10 +129,7 @@ public final class Broker implements LocalCluster {
         return type.cast(Objects.requireNonNull(services.get(type), type::getName));
     }
 
-    /**
-     * Whether a view is of this run of the broker. After a restart it replays views in which its last run led, and anything
-     * that it wrote then would reuse an epoch, on a log that may have lost its tail.
-     */
+    @Override
     public boolean isCurrent(LinkView view) {
         var registration = view.image().cluster().broker(brokerId());
         return registration != null
@@ -146,6 +142,7 @@ public final class Broker implements LocalCluster {
                 image.cluster().controllers().values(), server.raftManager().client());
     }
 
+    @Override
     public BrokerServer server() {
         return server;
     }

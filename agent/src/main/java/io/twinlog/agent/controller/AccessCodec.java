@@ -47,8 +47,13 @@ public final class AccessCodec {
 
     /** All that a cluster has, linked or not. */
     public static List<AccessEntry> entries(MetadataImage image) {
-        List<AccessEntry> entries = new ArrayList<>();
+        List<AccessEntry> entries = besideAcls(image);
         image.acls().acls().values().forEach(acl -> entries.add(of(acl)));
+        return entries;
+    }
+
+    public static List<AccessEntry> besideAcls(MetadataImage image) {
+        List<AccessEntry> entries = new ArrayList<>();
         image.clientQuotas()
                 .entities()
                 .forEach((entity, quotas) ->
@@ -116,7 +121,7 @@ public final class AccessCodec {
                 false);
     }
 
-    private static AccessEntry of(StandardAcl acl) {
+    public static AccessEntry of(StandardAcl acl) {
         return new AccessEntry(
                 AccessEntry.Kind.ACL,
                 List.of(

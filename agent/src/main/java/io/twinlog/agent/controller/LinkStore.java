@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -101,12 +102,13 @@ final class LinkStore {
         Link next = commit.next();
         if (next != null) {
             checkSuccessor(commit, current, next);
-            AgentFeature.require(log.quorum(), batch);
+            AgentFeature.require(log.quorum(), batch::add);
         } else if (current != null) {
             deleted.add(current);
+            serving.deleted(current, batch);
             dropShadows(current.spec(), batch);
             if (links.size() == 1) {
-                AgentFeature.release(batch);
+                AgentFeature.release(batch::add);
             }
         }
         write(StateCodec.changes(log.quorum().settings(LinkView.STATE), commit), batch);

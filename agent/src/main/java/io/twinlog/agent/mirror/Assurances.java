@@ -1,6 +1,10 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.BrokerNetwork;
+import io.twinlog.agent.feed.Copy;
+import io.twinlog.agent.feed.Tap;
+import io.twinlog.agent.source.SourceLogs;
+import io.twinlog.agent.source.Sources;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
@@ -10,19 +14,26 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On the standby: tells the writer's {@link LostTails} once a copy's followers hold a prefix of its log too. An alignment
+ * On the standby: tells the writer's {@code LostTails} once a copy's followers hold a prefix of its log too. An alignment
  * does not wait for them, so that a dead follower keeps no record from crossing.
  */
 final class Assurances {
     static final Duration EVERY = Duration.ofMillis(500);
 
-    private Assurances() {}
+    private final BrokerNetwork network;
+    private final Executor workers;
+
+    Assurances(BrokerNetwork network, Executor workers) {
+        this.network = network;
+        this.workers = workers;
+    }
 
     /** Blocks. What fails is sent again the next time. */
-    static void send(Broker broker, Link link, Collection<Copy> copies) {
+    void send(Link link, Collection<Copy> copies) {
         Map<Endpoint, Map<Tap, Sources.Route>> bySource = new HashMap<>();
         for (Copy copy : copies) {
             Tap tap = copy.tap();
@@ -32,17 +43,15 @@ final class Assurances {
             }
         }
         CompletableFuture.allOf(bySource.values().stream()
-                        .map(routes -> CompletableFuture.runAsync(
-                                () -> send(broker, link, routes),
-                                broker.threads().workers()))
+                        .map(routes -> CompletableFuture.runAsync(() -> send(link, routes), workers))
                         .toArray(CompletableFuture[]::new))
                 .exceptionally(failure -> null)
                 .join();
     }
 
-    private static void send(Broker broker, Link link, Map<Tap, Sources.Route> routes) {
+    private void send(Link link, Map<Tap, Sources.Route> routes) {
         Iterator<SourceLogs.@Nullable SourceLog> logs = Sources.describe(
-                        broker, link.spec(), routes, tap -> tap.copy().leader)
+                        network, link.spec(), routes, tap -> tap.copy().leader)
                 .logs()
                 .iterator();
         for (Tap tap : routes.keySet()) {

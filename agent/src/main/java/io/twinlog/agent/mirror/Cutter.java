@@ -1,12 +1,20 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.broker.LocalBroker;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.CallServer;
+import io.twinlog.agent.log.Internals;
+import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.records.ProducerNotes;
+import io.twinlog.agent.replica.Absences;
+import io.twinlog.agent.replica.Refills;
+import io.twinlog.agent.replica.ReplacedCopies;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
@@ -50,9 +58,14 @@ final class Cutter {
     private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private final Broker broker;
+    private final LocalBroker broker;
+    private final Openings openings;
     private final Absences absences;
     private final Refills refills;
+    private final Coverage coverage;
+    private final Quarantine quarantine;
+    private final ProducerNotes producerNotes;
+    private final Losses losses;
     private final Executor inspections;
     private final Executor saves;
     private final Executor repairs;
@@ -65,15 +78,28 @@ final class Cutter {
     /** @param releasedAt tells the cut of a topic that left the link from one after it came back; 0 in a flip */
     private record Attempt(Leader leader, long releasedAt) {}
 
-    Cutter(Broker broker, Absences absences, Refills refills, Executor inspections, Executor saves, Executor repairs) {
+    Cutter(
+            LocalBroker broker,
+            Absences absences,
+            Refills refills,
+            Pools pools,
+            Mirror.Services services,
+            Openings openings,
+            CallServer calls,
+            Health health) {
+        this.openings = openings;
         this.refills = refills;
         this.broker = broker;
         this.absences = absences;
-        this.inspections = inspections;
-        this.saves = saves;
-        this.repairs = repairs;
-        broker.calls().serve(Steps.CutPartitions.class, Access.NODE, (call, caller) -> serve(call));
-        broker.health().register(this::report);
+        inspections = pools.inspections();
+        saves = pools.saves();
+        repairs = pools.repairs();
+        coverage = services.coverage();
+        quarantine = services.quarantine();
+        producerNotes = services.producerNotes();
+        losses = new Losses(services.history());
+        calls.serve(Steps.CutPartitions.class, Access.NODE, (call, caller) -> serve(call));
+        health.register(this::report);
     }
 
     private Steps.Cut serve(Steps.CutPartitions call) throws InterruptedException {
@@ -100,7 +126,12 @@ final class Cutter {
                 .forEach(leader -> cuts.put(
                         leader, cutting.computeIfAbsent(new Attempt(leader, releasedAt), absent -> cut(link, leader))));
         List<Leader> durable = awaitDurable(cuts);
-        absences.note(link, band, durable, leader -> Logs.lineage(leader.log()).belowBand(band));
+        // An earlier leader may have died with a later cut, whose markers are in the new band already.
+        absences.note(
+                link,
+                band,
+                durable,
+                leader -> new Absences.Past(leader.id(), Logs.lineage(leader.log()), leader.localEpoch()));
         return outcome(link, durable, cuts, only != null);
     }
 
@@ -115,8 +146,8 @@ final class Cutter {
                 .thenApplyAsync(ready -> findCut(link, leader), inspections)
                 .thenCompose(range -> range.suffixStart() < range.suffixEnd()
                         ? CompletableFuture.supplyAsync(
-                                        () -> broker.service(Quarantine.class)
-                                                .save(link, leader.log(), range.suffixStart(), range.suffixEnd()),
+                                        () -> quarantine.save(
+                                                link, leader.log(), range.suffixStart(), range.suffixEnd()),
                                         saves)
                                 .thenApplyAsync(saved -> finish(link, leader, Optional.of(saved)), repairs)
                         : CompletableFuture.completedFuture(finish(link, leader, Optional.empty())))
@@ -145,17 +176,16 @@ final class Cutter {
             }
             LOG.warn("{} is opened although {}", leader.name(), reason);
             // Without a wait: the history may be out of reach, which must not keep it closed.
-            Losses.record(
-                    broker, link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
+            losses.record(link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
         });
-        return leader.range(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
+        return leader.range(coverage.keepBelow(link, leader.log()), lineage.end());
     }
 
     private boolean isOpen(Link link, Leader leader) {
         Link now = broker.view().link(link.name());
         return now == null
                 || (now.phase().mirrors() && !now.releases(leader.name().topic()))
-                || (now.phase().writerSide() && !broker.service(Openings.class).awaitsCut(leader.log()));
+                || (now.phase().writerSide() && !openings.awaitsCut(leader.log()));
     }
 
     /** A copy that leaves its link has no way to get the rest. */
@@ -169,7 +199,7 @@ final class Cutter {
             return Optional.of("it is only part of a copy of a compacted log, and may lack keys");
         }
         // A log that lost covered records would tear transactions, unless the writer itself had dropped them.
-        boolean isShort = leader.endsBelowPoint(link)
+        boolean isShort = leader.endsBelowPoint(coverage, link)
                 && saved(link)
                         .noneMatch(suffix -> isOf(suffix, leader)
                                 && suffix.suffixStart() <= lineage.end()
@@ -180,7 +210,7 @@ final class Cutter {
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
-        Map<Long, Integer> decided = broker.service(ProducerNotes.class).commitsToComplete(link, leader.log());
+        Map<Long, Integer> decided = producerNotes.commitsToComplete(link, leader.log());
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
             if (!keepsTransactions(link)) {
@@ -255,7 +285,7 @@ final class Cutter {
             }
         }
         if (!suffixes.isEmpty()) {
-            Futures.await(Losses.record(broker, link, Losses.Kind.CUT, suffixes, List.of()));
+            Futures.await(losses.record(link, Losses.Kind.CUT, suffixes, List.of()));
         }
         return new Steps.Cut(new Positions(positions), aborted, suffixes);
     }
@@ -271,7 +301,7 @@ final class Cutter {
                     .map(ReplacedCopies.Kept::end)
                     .orElse(null);
             if (replaced != null) {
-                if (acceptsLoss(link, leader) || !leader.isBelowPoint(link, replaced)) {
+                if (acceptsLoss(link, leader) || !leader.isBelowPoint(coverage, link, replaced)) {
                     positions.put(leader.id(), replaced);
                 }
                 continue;
@@ -279,7 +309,7 @@ final class Cutter {
             if (!acceptsLoss(link, leader) && shortfall(link, leader, lineage).isPresent()) {
                 continue;
             }
-            long cut = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
+            long cut = Math.min(coverage.keepBelow(link, leader.log()), lineage.end());
             positions.put(leader.id(), lineage.position(cut));
             if (cut < lineage.end()) {
                 suffixes.add(leader.range(cut, lineage.end()));
@@ -297,7 +327,7 @@ final class Cutter {
 
     /** What was quarantined in the generation that is ending. A pending partition is cut after the next has begun. */
     private Stream<Suffix> saved(Link link) {
-        Quarantine quarantine = broker.service(Quarantine.class);
+
         return Stream.of(link.state().localBand() - 1, link.state().localBand())
                 .flatMap(generation -> quarantine.saved(link.name(), generation).stream());
     }
@@ -308,7 +338,7 @@ final class Cutter {
         if (saved.isEmpty()) {
             return saved;
         }
-        Set<Suffix> followed = Losses.recorded(broker, link, link.state().localBand() - 1, Losses.Kind.TRUNCATION)
+        Set<Suffix> followed = losses.recorded(link, link.state().localBand() - 1, Losses.Kind.TRUNCATION)
                 .flatMap(event -> event.ranges().stream())
                 .collect(Collectors.toSet());
         return saved.stream().filter(suffix -> !followed.contains(suffix)).toList();

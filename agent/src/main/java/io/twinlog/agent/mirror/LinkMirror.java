@@ -1,8 +1,20 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.BrokerNetwork;
+import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.LocalBroker;
 import io.twinlog.agent.call.Threads;
+import io.twinlog.agent.feed.Copy;
+import io.twinlog.agent.feed.Feed;
+import io.twinlog.agent.feed.FeedOwner;
+import io.twinlog.agent.feed.Feeds;
+import io.twinlog.agent.feed.FirstCopies;
+import io.twinlog.agent.feed.RestingCopies;
+import io.twinlog.agent.feed.Tap;
+import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.source.Sources;
 import io.twinlog.client.Dialer;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
@@ -29,21 +41,27 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import kafka.cluster.Partition;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Mirrors one generation of one link into the partitions that this broker leads. One thread tends its copies. */
-final class LinkMirror {
+public final class LinkMirror implements FeedOwner {
     private static final Logger LOG = LoggerFactory.getLogger(LinkMirror.class);
     private static final long TEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SETTLED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
 
-    private final Broker broker;
+    private final LocalBroker broker;
+    private final BrokerNetwork network;
+    private final Executor workers;
+    private final Effects effects;
+    private final RestingCopies resting;
     private final Link first;
     private final Aligner aligner;
     private final Thread thread = Threads.factory("mirror").newThread(this::run);
@@ -51,7 +69,7 @@ final class LinkMirror {
     private final Throttle throttle = new Throttle();
     private final Feeds feeds = new Feeds(this, throttle);
     private final SyncClock clock = new SyncClock("mirror", System::nanoTime);
-    private final FirstCopies firstCopies = new FirstCopies();
+    private final FirstCopies firstCopies;
     private final LongAdder fetchedBytes = new LongAdder();
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
     private final AtomicBoolean bumping = new AtomicBoolean();
@@ -63,10 +81,22 @@ final class LinkMirror {
     private volatile boolean stopped;
     private long relocatedNanos = System.nanoTime();
 
-    LinkMirror(Broker broker, Link link, Refills refills, Executor repairs) {
+    public LinkMirror(
+            LocalBroker broker,
+            Link link,
+            BrokerNetwork network,
+            Executor workers,
+            Mirror.Services services,
+            RestingCopies resting,
+            Function<LinkMirror, Aligner> aligner) {
         this.broker = broker;
         this.first = link;
-        this.aligner = new Aligner(broker, this, refills, repairs);
+        this.network = network;
+        this.workers = workers;
+        this.resting = resting;
+        effects = services.effects();
+        firstCopies = new FirstCopies(services.coverage());
+        this.aligner = aligner.apply(this);
     }
 
     void start() {
@@ -92,14 +122,25 @@ final class LinkMirror {
                 && link.spec().id().equals(first.spec().id());
     }
 
-    /** Whether a topic's logs may be changed now. */
-    boolean mirrors(String topic) {
+    @Override
+    public boolean mirrors(String topic) {
         Link link = Logs.linkOf(broker.view(), topic);
         return !stopped && link != null && serves(link) && !isHalted(link, topic);
     }
 
     private static boolean isHalted(Link link, String topic) {
         return link.spec().paused() || link.releases(topic);
+    }
+
+    @Override
+    public long startLimit(Copy copy) {
+        Link link = Logs.linkOf(broker.view(), copy.leader.name().topic());
+        return link == null ? 0 : effects.startLimit(link, copy.sharedId());
+    }
+
+    @Override
+    public void stir(Partition partition) {
+        resting.stir(partition);
     }
 
     void leadersChanged() {
@@ -111,7 +152,8 @@ final class LinkMirror {
         LockSupport.unpark(thread);
     }
 
-    void unsettle() {
+    @Override
+    public void unsettle() {
         if (settled.getAndSet(false)) {
             wake();
         }
@@ -172,16 +214,14 @@ final class LinkMirror {
             aligner.align(link, claimed);
         }
         if (!bumps.isEmpty() && bumping.compareAndSet(false, true)) {
-            broker.network()
-                    .call(Address.CONTROLLER, new Store.BumpEpochs(bumps), BUMP_TIMEOUT)
+            network.call(Address.CONTROLLER, new Store.BumpEpochs(bumps), BUMP_TIMEOUT)
                     .whenComplete((done, failure) -> bumping.set(false));
         }
         if (!unheard.isEmpty() && now - relocatedNanos > RELOCATE_NANOS && relocating.compareAndSet(false, true)) {
             relocatedNanos = now;
             // Unlike runAsync, this also completes if no worker is free.
             CompletableFuture.completedFuture(link)
-                    .thenAcceptAsync(
-                            same -> relocate(same, unheard), broker.threads().workers())
+                    .thenAcceptAsync(same -> relocate(same, unheard), workers)
                     .whenComplete((done, failure) -> relocating.set(false));
         }
         return calm;
@@ -225,7 +265,7 @@ final class LinkMirror {
     /** A broker that went silent cannot say that its partitions have a new leader. */
     private void relocate(Link link, List<Tap> unheard) {
         Sources sources = new Sources(
-                broker,
+                network,
                 link.spec(),
                 unheard.stream().map(tap -> tap.copy().sourceTopic()).collect(Collectors.toSet()));
         for (Tap tap : unheard) {
@@ -244,23 +284,34 @@ final class LinkMirror {
         return feeds.first(route);
     }
 
-    Feeds feeds() {
+    @Override
+    public boolean isAwaited() {
+        Link link = broker.view().link(first.name());
+        return link != null && link.spec().zeroLoss().selectsAny();
+    }
+
+    @Override
+    public Feeds feeds() {
         return feeds;
     }
 
-    Dialer dialer() {
-        return broker.network().peerConnections().dialer();
+    @Override
+    public Dialer dialer() {
+        return network.peerConnections().dialer();
     }
 
-    Throttle throttle() {
+    @Override
+    public Throttle throttle() {
         return throttle;
     }
 
-    SyncClock clock() {
+    @Override
+    public SyncClock clock() {
         return clock;
     }
 
-    void fetched(int bytes, boolean backlog) {
+    @Override
+    public void fetched(int bytes, boolean backlog) {
         fetchedBytes.add(bytes);
         if (backlog) {
             throttle.spend(bytes, System.nanoTime());

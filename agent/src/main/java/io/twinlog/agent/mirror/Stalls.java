@@ -1,6 +1,10 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.BrokerNetwork;
+import io.twinlog.agent.feed.Copy;
+import io.twinlog.agent.feed.Tap;
+import io.twinlog.agent.source.SourceLogs;
+import io.twinlog.agent.source.Sources;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class Stalls {
     static final Duration EVERY = Duration.ofSeconds(3);
 
-    private final Broker broker;
+    private final BrokerNetwork network;
     private final Map<Copy, Long> lastEnds = new WeakHashMap<>();
 
-    Stalls(Broker broker) {
-        this.broker = broker;
+    Stalls(BrokerNetwork network) {
+        this.network = network;
     }
 
     /** Blocks. */
@@ -37,7 +41,7 @@ final class Stalls {
         }
         for (Map<Tap, Sources.Route> routes : bySource.values()) {
             Iterator<SourceLogs.@Nullable SourceLog> logs = Sources.describe(
-                            broker, link.spec(), routes, tap -> tap.copy().leader)
+                            network, link.spec(), routes, tap -> tap.copy().leader)
                     .logs()
                     .iterator();
             for (Tap tap : routes.keySet()) {

@@ -6,7 +6,6 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Futures;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
@@ -18,14 +17,14 @@ import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.message.DescribeClusterResponseData;
-import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeClusterResponse;
 
@@ -60,7 +59,7 @@ final class FreshConnections {
         List<Certificate> presented = new ArrayList<>();
         CompletableFuture<Optional<Problem>> witness = aside(() -> tryWitness(link, presented));
         List<CompletableFuture<Optional<Problem>>> tries = new ArrayList<>(List.of(witness));
-        due(link).forEach(other -> tries.add(aside(() -> tryBroker(link, other))));
+        due(link).forEach((id, address) -> tries.add(aside(() -> tryBroker(link, id, address))));
         return new Outcome(
                 Futures.await(Futures.all(tries)).stream()
                         .flatMap(Optional::stream)
@@ -73,38 +72,26 @@ final class FreshConnections {
     }
 
     /** The driver tries every address. The others take them in turn, which shows a stale login of their own. */
-    private List<DescribeClusterBroker> due(LinkSpec link) {
-        List<DescribeClusterBroker> all;
-        try {
-            all = List.copyOf(broker.network()
-                    .peer(Address.peer(link))
-                    .withBroker(
-                            TIMEOUT,
-                            to -> broker.network()
-                                    .peerConnections()
-                                    .with(to, TIMEOUT, connection -> describe(connection, link)))
-                    .brokers());
-        } catch (NoAnswer | Refusal e) {
-            return List.of();
-        }
+    private Map<Integer, Endpoint> due(LinkSpec link) {
+        Map<Integer, Endpoint> all = new TreeMap<>(broker.network().peerBrokers(Address.peer(link)));
+        List<Integer> ids = List.copyOf(all.keySet());
         int next = ++turn;
-        return all.stream()
-                .filter(other -> broker.isDriver()
-                        || failing.contains(address(other))
-                        || other.equals(all.get(Math.floorMod(next, all.size()))))
-                .toList();
+        all.entrySet()
+                .removeIf(other -> !broker.isDriver()
+                        && !failing.contains(other.getValue())
+                        && !other.getKey().equals(ids.get(Math.floorMod(next, ids.size()))));
+        return all;
     }
 
-    private Optional<Problem> tryBroker(LinkSpec link, DescribeClusterBroker other) {
-        Endpoint address = address(other);
+    private Optional<Problem> tryBroker(LinkSpec link, int id, Endpoint address) {
         Optional<String> failure = hiddenFailure(
                 () -> {
                     try (KafkaConnection connection = KafkaConnection.open(
                             address, broker.network().peerConnections().dialer(), TIMEOUT)) {
-                        describe(connection, link);
+                        checkCluster(connection, link);
                     }
                 },
-                () -> broker.network().await(Address.peer(link), new GreetBroker(other.brokerId()), TIMEOUT));
+                () -> broker.network().await(Address.peer(link), new GreetBroker(id), TIMEOUT));
         if (failure.isPresent()) {
             failing.add(address);
         } else {
@@ -113,7 +100,7 @@ final class FreshConnections {
         return failure.map(reason -> new Problem(
                 "cannot-connect",
                 true,
-                "A new connection to the other cluster's broker " + other.brokerId() + " at " + address
+                "A new connection to the other cluster's broker " + id + " at " + address
                         + " fails, although that broker is up: " + reason.replaceFirst("\\.$", "") + ".",
                 "Correct its advertised.listeners, the firewall, or the peer.* settings of cluster "
                         + broker.clusterId() + "."));
@@ -150,16 +137,13 @@ final class FreshConnections {
         }
     }
 
-    private static DescribeClusterResponseData describe(KafkaConnection connection, LinkSpec link) {
+    private static void checkCluster(KafkaConnection connection, LinkSpec link) {
         var request = new DescribeClusterRequest(new DescribeClusterRequestData(), (short) 1);
-        DescribeClusterResponseData cluster = ((DescribeClusterResponse) connection.exchange(request, TIMEOUT)).data();
-        if (!cluster.clusterId().equals(link.peerClusterId())) {
-            throw new NoAnswer("cluster " + cluster.clusterId() + " answers there");
+        String id = ((DescribeClusterResponse) connection.exchange(request, TIMEOUT))
+                .data()
+                .clusterId();
+        if (!id.equals(link.peerClusterId())) {
+            throw new NoAnswer("cluster " + id + " answers there");
         }
-        return cluster;
-    }
-
-    private static Endpoint address(DescribeClusterBroker other) {
-        return new Endpoint(other.host(), other.port());
     }
 }

@@ -8,6 +8,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Producers;
 import io.twinlog.core.link.Change;
@@ -162,14 +163,14 @@ public final class ProducerNotes {
         UnifiedLog log = broker.server()
                 .replicaManager()
                 .localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));
-        var commits = LastCommits.of(log, link.spec());
+        var commits = new LastCommits(log, link.spec());
         return cache.get().metadataPerTransactionalId().values().stream()
-                .map(entry -> entry.inLock(() -> producer(entry, commits.getOrDefault(entry.producerId(), Map.of()))))
+                .map(entry -> entry.inLock(() -> producer(entry, commits)))
                 .toList();
     }
 
     /** A deposed cluster completes a commit without writing its markers, so both states count. */
-    private static Producer producer(TransactionMetadata entry, Map<String, Integer> lastCommits) {
+    private static Producer producer(TransactionMetadata entry, LastCommits commits) {
         boolean committed =
                 entry.state() == TransactionState.PREPARE_COMMIT || entry.state() == TransactionState.COMPLETE_COMMIT;
         boolean numbered = entry.clientTransactionVersion().supportsEpochBump();
@@ -180,6 +181,9 @@ public final class ProducerNotes {
                 entry.producerEpoch(),
                 committed && numbered ? entry.producerEpoch() - 1 : -1,
                 committed && !numbered,
-                lastCommits);
+                commits.epochs(entry.producerId()),
+                !committed && !numbered && entry.txnStartTimestamp() > 0
+                        ? new Quarantined.Uncommitted(entry.txnStartTimestamp(), commits.times(entry.producerId()))
+                        : null);
     }
 }

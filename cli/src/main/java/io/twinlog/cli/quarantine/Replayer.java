@@ -9,7 +9,6 @@ import io.twinlog.core.call.Quarantined.Saved;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,10 +86,13 @@ final class Replayer {
     }
 
     private void replayTogether(List<Unit> units) {
-        Map<Key, List<ReplayRound.Item>> groups = new LinkedHashMap<>();
+        Map<Key, List<ReplayRound.Item>> groups = new HashMap<>();
         Map<String, Saved> ranges = new TreeMap<>();
+        List<List<ReplayRound.Item>> transactions = new ArrayList<>();
         for (Unit unit : units) {
-            groups.put(unit.key, new ArrayList<>());
+            List<ReplayRound.Item> items = new ArrayList<>();
+            transactions.add(items);
+            unit.keys.forEach(key -> groups.put(key, items));
             unit.ranges.forEach(saved -> ranges.put(saved.id(), saved));
         }
         Set<Long> producers = units.stream().map(unit -> unit.key.producerId()).collect(Collectors.toSet());
@@ -103,7 +105,7 @@ final class Replayer {
                     group.add(new ReplayRound.Item(range, record));
                 }
             }));
-            groups.values().forEach(round::offer);
+            transactions.forEach(round::offer);
         });
     }
 

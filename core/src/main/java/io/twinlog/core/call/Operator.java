@@ -161,7 +161,10 @@ public interface Operator {
             String link,
             int generation,
             String activity,
-            @Nullable FlipReport report) {}
+            @Nullable FlipReport report) {
+        /** In the refusal that ends a switchover which may simply be ordered again. */
+        public static final String REOPENED = "ran out of time, so the writer reopened and nothing changed";
+    }
 
     record ContinueAlone(@Nullable String link) implements Call<LinkInfo> {}
 

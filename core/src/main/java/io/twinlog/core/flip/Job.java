@@ -10,6 +10,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -29,6 +30,7 @@ final class Job {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
     private static final Duration RECHECK = Duration.ofSeconds(5);
+    private static final String NO_PHASE = "";
 
     final Site site;
     final Link link;
@@ -36,7 +38,10 @@ final class Job {
     final Timeline timeline;
     private boolean dropped;
     private @Nullable String activity;
-    private @Nullable String obstacle;
+    private final Map<String, String> obstacles = new HashMap<>();
+
+    /** What the phases that are running do, the oldest first. */
+    private final List<String> phases = new ArrayList<>();
 
     Job(Site site, Link link, Contacts contacts, Timeline timeline) {
         this.site = site;
@@ -53,12 +58,13 @@ final class Job {
     /** What the job is doing and what is in its way; null if it has nothing to do. */
     @Nullable
     String activity() {
+        String obstacle = obstacles.getOrDefault(activity, obstacles.get(NO_PHASE));
         return obstacle == null || activity == null ? activity : activity + " (" + obstacle + ")";
     }
 
     void doing(@Nullable String what) {
         activity = what;
-        obstacle = null;
+        obstacles.remove(NO_PHASE);
         site.signal();
     }
 
@@ -78,18 +84,29 @@ final class Job {
 
     /** Tries until it works, for as long as the job lasts. */
     <R> CompletableFuture<R> retry(Supplier<CompletableFuture<R>> attempt) {
-        CompletableFuture<R> result = new CompletableFuture<>();
-        retry(attempt, FIRST_PAUSE, result);
-        return result;
+        return retry(NO_PHASE, attempt);
     }
 
     /** A named and timed phase, which is tried until it works. */
     <R> CompletableFuture<R> phase(String name, String what, Supplier<CompletableFuture<R>> attempt) {
-        doing(what);
-        return timed(name, () -> retry(attempt));
+        phases.add(what);
+        doing(phases.get(0));
+        return timed(name, () -> retry(what, attempt)).thenApply(result -> {
+            phases.remove(what);
+            obstacles.remove(what);
+            if (!phases.isEmpty()) {
+                doing(phases.get(0));
+            }
+            return result;
+        });
     }
 
     <R> CompletableFuture<R> timed(String name, Supplier<CompletableFuture<R>> work) {
+        return timed(link, timeline, name, work);
+    }
+
+    static <R> CompletableFuture<R> timed(
+            Link link, Timeline timeline, String name, Supplier<CompletableFuture<R>> work) {
         LOG.info("Flip step: link={} step={}", link.name(), name);
         return timeline.time(name, work);
     }
@@ -126,7 +143,14 @@ final class Job {
                 });
     }
 
-    private <R> void retry(Supplier<CompletableFuture<R>> attempt, Duration pause, CompletableFuture<R> result) {
+    private <R> CompletableFuture<R> retry(String phase, Supplier<CompletableFuture<R>> attempt) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        retry(phase, attempt, FIRST_PAUSE, result);
+        return result;
+    }
+
+    private <R> void retry(
+            String phase, Supplier<CompletableFuture<R>> attempt, Duration pause, CompletableFuture<R> result) {
         whileCurrent(completedFuture(Done.DONE).thenCompose(start -> attempt.get()))
                 .whenComplete((value, failure) -> {
                     if (failure == null) {
@@ -134,13 +158,16 @@ final class Job {
                         return;
                     }
                     String cause = Words.cause(failure);
-                    if (!cause.equals(obstacle) && pause.equals(LONGEST_PAUSE)) {
-                        LOG.info("Link is waiting: link={} activity=\"{}\" cause=\"{}\"", link.name(), activity, cause);
+                    if (!cause.equals(obstacles.put(phase, cause)) && pause.equals(LONGEST_PAUSE)) {
+                        LOG.info(
+                                "Link is waiting: link={} activity=\"{}\" cause=\"{}\"",
+                                link.name(),
+                                phase.equals(NO_PHASE) ? activity : phase,
+                                cause);
                     }
-                    obstacle = cause;
                     Duration doubled = pause.multipliedBy(2);
                     Duration next = doubled.compareTo(LONGEST_PAUSE) < 0 ? doubled : LONGEST_PAUSE;
-                    sleep(pause).thenRun(() -> retry(attempt, next, result));
+                    sleep(pause).thenRun(() -> retry(phase, attempt, next, result));
                 });
     }
 

@@ -77,6 +77,7 @@ final class Logbook {
 
     Logbook cuts(Cuts cuts) {
         attachments.put(Cuts.KEY, Json.write(cuts));
+        attachments.put(Invitations.KEY, "");
         return this;
     }
 

@@ -33,6 +33,12 @@ final class Specs {
                 shared.failover());
     }
 
+    /** Whether two sides' settings differ, but only in what changes without disarming. */
+    static boolean isTunedOtherwise(LinkSpec own, LinkSpec theirs) {
+        return sameMembers(own, theirs)
+                && !own.equals(seenFrom(theirs, own.peerClusterId(), own.peerBootstrap(), own.witness()));
+    }
+
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
         return seenFrom(spec, spec.peerClusterId(), peerBootstrap, spec.witness());
     }

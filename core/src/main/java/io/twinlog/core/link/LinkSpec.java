@@ -74,6 +74,10 @@ public record LinkSpec(
                 policy);
     }
 
+    public ZeroLoss zeroLoss() {
+        return failover.zeroLoss();
+    }
+
     public boolean coversTopic(String topic) {
         return !Internal.isInternal(topic) && topics.matches(topic);
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,11 @@ final class PointKeeper {
         retry = FIRST_RETRY;
         advance();
         watch();
+    }
+
+    void leaveOut(Set<UUID> topics) {
+        pending.leaveOutOfWhole(topics);
+        advance();
     }
 
     PendingPoints pending() {

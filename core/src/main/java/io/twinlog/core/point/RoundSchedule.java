@@ -25,7 +25,6 @@ final class RoundSchedule {
 
     enum Cause {
         START,
-        OLD_NODE,
         BARRED,
         KNOT,
         STANDSTILL,

@@ -57,6 +57,7 @@ public final class Statuses {
                     "Mirroring is paused, so a failover loses all that has been written since.",
                     "Run 'twinlog link resume'."));
         }
+        problems.addAll(ProtectionStatus.problems(protocol, found));
         problems.addAll(found.problems());
         FirstCopy.problem(found.figures()).ifPresent(problems::add);
         // While the other cluster is silent every sync fails, and the protocol has said why.
@@ -93,7 +94,8 @@ public final class Statuses {
                 found.figures(),
                 Stream.concat(protocol.syncs().stream(), found.syncs().stream()).toList(),
                 problems,
-                releases);
+                releases,
+                ProtectionStatus.of(protocol));
     }
 
     /** Releases that speak one protocol differ only here. */

@@ -46,6 +46,16 @@ class PointSimulationTest {
     }
 
     @Test
+    void takesNoPointFromAWriterOfTheFirstRelease() {
+        Simulation simulation = new Simulation(1, Weakening.NONE);
+        simulation.writer.runsFirstRelease = true;
+
+        assertThat(simulation.run(Duration.ofSeconds(3))).isEmpty();
+
+        assertThat(simulation.standby.commits).isZero();
+    }
+
+    @Test
     void isNotHeldUpByAPartitionThatNoTransactionUses() {
         Simulation simulation = afterFirstPoint();
 

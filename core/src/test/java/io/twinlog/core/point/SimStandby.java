@@ -172,11 +172,6 @@ final class SimStandby {
         }
 
         @Override
-        public boolean isUpToDate() {
-            return true;
-        }
-
-        @Override
         public String newName() {
             return clock.uuid().toString();
         }

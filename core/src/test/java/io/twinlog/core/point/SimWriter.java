@@ -60,7 +60,7 @@ final class SimWriter {
     double mingling;
 
     /** If not, every point is a round's. */
-    boolean upToDate = true;
+    boolean runsFirstRelease;
 
     int holds;
 
@@ -143,7 +143,16 @@ final class SimWriter {
     }
 
     CompletableFuture<PointDelta> take(TakePoint call) {
-        return Round.take(driver(), LINK, clock.uuid(), call);
+        return Round.take(driver(), LINK, clock.uuid(), call)
+                .thenApply(delta -> runsFirstRelease
+                        ? new PointDelta(
+                                delta.required(),
+                                delta.optional(),
+                                delta.bundles(),
+                                delta.whole(),
+                                delta.gone(),
+                                delta.heldMs())
+                        : delta);
     }
 
     CompletableFuture<PointCalls.LogEnds> logEnds() {
@@ -171,11 +180,6 @@ final class SimWriter {
             @Override
             public Layout layout() {
                 return known;
-            }
-
-            @Override
-            public boolean isUpToDate() {
-                return upToDate;
             }
 
             @Override

@@ -11,6 +11,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.DriverCalls;
+import io.twinlog.core.lease.LeaseCalls;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -74,6 +75,7 @@ final class SimNetwork {
 
     private void timeOut(Call<?> call, CompletableFuture<Object> answer) {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
+                || (call instanceof LeaseCalls.ConfirmLease && world.weakened(Weakening.SILENCE_CONFIRMS_HOLDING))
                 || (call instanceof DriverCalls.ConfirmView && world.weakened(Weakening.SILENCE_CONFIRMS_LINK))) {
             answer.complete(Done.DONE);
         }

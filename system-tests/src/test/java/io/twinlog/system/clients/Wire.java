@@ -49,6 +49,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.AppInfoParser;
 
 /** Sends single requests to one cluster, for what a client library does only when its timing is just so. */
 final class Wire implements AutoCloseable {
@@ -60,15 +61,19 @@ final class Wire implements AutoCloseable {
     private final Admin admin;
     private final Map<Endpoint, KafkaConnection> connections = new HashMap<>();
 
-    /** Whether it gives the Java client's name, and not none. */
-    private final boolean java;
+    /** The release of the Java client that it claims to be; null if it gives no name. */
+    private final String javaRelease;
 
     Wire(String directListeners) {
         this(directListeners, false);
     }
 
     Wire(String directListeners, boolean java) {
-        this.java = java;
+        this(directListeners, java ? AppInfoParser.getVersion() : null);
+    }
+
+    Wire(String directListeners, String javaRelease) {
+        this.javaRelease = javaRelease;
         admin = Admin.create(Map.of("bootstrap.servers", directListeners));
     }
 
@@ -326,8 +331,10 @@ final class Wire implements AutoCloseable {
 
     private KafkaConnection connect(Endpoint to) {
         KafkaConnection connection = KafkaConnection.open(to, Dialer.of(Map::of), TIMEOUT);
-        if (java) {
-            connection.exchange(new ApiVersionsRequest.Builder().build((short) 3), TIMEOUT);
+        if (javaRelease != null) {
+            ApiVersionsRequest hello = new ApiVersionsRequest.Builder().build((short) 3);
+            hello.data().setClientSoftwareVersion(javaRelease);
+            connection.exchange(hello, TIMEOUT);
         }
         return connection;
     }

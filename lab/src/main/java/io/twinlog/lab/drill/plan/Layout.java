@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -60,6 +61,11 @@ public final class Layout {
         return names.get(topic);
     }
 
+    /** It has no number, since its records do not stay for the checker to read. */
+    public String purgedTopic() {
+        return profile.prefix() + "-purged";
+    }
+
     public List<String> topicNames() {
         return List.copyOf(names);
     }
@@ -96,6 +102,16 @@ public final class Layout {
         return profile.compacted() && topic == COMPACTED_TOPIC;
     }
 
+    /** Every other topic, so that transactions, groups and connections mix both kinds. */
+    public boolean zeroLoss(int topic) {
+        return profile.policy().holds() && topic % 2 == 0;
+    }
+
+    /** Whether a group's offset commits are held. */
+    public boolean zeroLoss(Client group) {
+        return profile.policy().holds() && group.role() == Role.GROUP && group.index() % 2 == 0;
+    }
+
     public int[] compactedTopics() {
         return IntStream.range(COMPACTED_TOPIC, firstLedger).toArray();
     }
@@ -121,7 +137,7 @@ public final class Layout {
     }
 
     public IntStream partitionsOf(Client group) {
-        if (group.role() == Role.GROUP) {
+        if (group.role() != Role.LIGHT_GROUP) {
             return Arrays.stream(topicsOfGroup(group.index())).flatMap(this::partitionsOf);
         }
         int first = firstPlain * width();
@@ -132,8 +148,12 @@ public final class Layout {
     }
 
     public List<Client> groups() {
-        return IntStream.range(0, profile.groups())
-                .mapToObj(i -> new Client(i < profile.stockGroups() ? Role.GROUP : Role.LIGHT_GROUP, i))
+        return Stream.concat(
+                        IntStream.range(0, profile.groups())
+                                .mapToObj(
+                                        i -> new Client(i < profile.stockGroups() ? Role.GROUP : Role.LIGHT_GROUP, i)),
+                        IntStream.range(0, profile.librdkafkaClients())
+                                .mapToObj(i -> new Client(Role.LIBRDKAFKA_GROUP, i)))
                 .toList();
     }
 

@@ -1,0 +1,2 @@
+/** Sends the clients of a following listener to whichever cluster writes. */
+package io.twinlog.agent.follow;

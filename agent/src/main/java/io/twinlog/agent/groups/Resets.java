@@ -1,0 +1,158 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.groups.OwedResets;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+
+/** The partition leader's side of {@link Starts}: says where logs end, and answers the {@link OwedResets}. */
+final class Resets {
+    /** To the leader of each partition. The answer leaves out those that it does not lead. */
+    record FindStableEnds(List<PartitionId> partitions) implements Call<Ends> {}
+
+    record Ends(List<Place> ends) {}
+
+    /** To each replica, since any may lead by the time that the member asks. No place counts beyond its cut. */
+    record ExpectResets(String principal, String clientId, String assignment, List<Place> places)
+            implements Call<Done> {}
+
+    record Place(PartitionId partition, long offset) {}
+
+    private final Broker broker;
+    private final OwedResets owed = new OwedResets();
+
+    Resets(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(FindStableEnds.class, Access.NODE, (call, caller) -> find(call));
+        broker.calls().serve(ExpectResets.class, Access.NODE, (call, caller) -> expect(call));
+        broker.requests().before(ApiKeys.FETCH, this::fetching);
+        broker.requests().after(ApiKeys.LIST_OFFSETS, this::listed);
+    }
+
+    static OwedResets.Client client(Request request) {
+        return new OwedResets.Client(
+                request.context().principal.toString(),
+                Objects.requireNonNullElse(request.header().clientId(), ""));
+    }
+
+    void expire() {
+        owed.expire(nowMs());
+    }
+
+    private Ends find(FindStableEnds call) {
+        List<Place> ends = new ArrayList<>();
+        var topics = broker.view().image().topics();
+        for (PartitionId id : call.partitions()) {
+            TopicImage topic = topics.getTopic(LinkView.kafkaId(id.topic()));
+            if (topic != null) {
+                var partition =
+                        broker.server().replicaManager().onlinePartition(new TopicPartition(topic.name(), id.index()));
+                if (partition.isDefined() && partition.get().isLeader()) {
+                    ends.add(new Place(id, partition.get().localLogOrException().lastStableOffset()));
+                }
+            }
+        }
+        return new Ends(ends);
+    }
+
+    private Done expect(ExpectResets call) {
+        var client = new OwedResets.Client(call.principal(), call.clientId());
+        call.places().forEach(place -> owed.owe(client, place.partition(), call.assignment(), place.offset(), nowMs()));
+        return Done.DONE;
+    }
+
+    private boolean fetching(Request request) {
+        if (owed.isEmpty()) {
+            return false;
+        }
+        OwedResets.Client client = client(request);
+        if (owed.owes(client)) {
+            for (var topic : request.body(FetchRequest.class).data().topics()) {
+                TopicImage named = broker.view().image().topics().getTopic(topic.topic());
+                Uuid id = named == null ? topic.topicId() : named.id();
+                topic.partitions()
+                        .forEach(each -> owed.fetched(
+                                client,
+                                request.context().connectionId,
+                                new PartitionId(LinkView.id(id), each.partition())));
+            }
+        }
+        return false;
+    }
+
+    private AbstractResponse listed(Request request, AbstractResponse response) {
+        if (owed.isEmpty() || !owed.owes(client(request))) {
+            return response;
+        }
+        for (var topic : ((ListOffsetsResponse) response).topics()) {
+            for (var answer : topic.partitions()) {
+                if (answer.errorCode() == Errors.NONE.code()) {
+                    amend(request, new TopicPartition(topic.name(), answer.partitionIndex()), answer);
+                }
+            }
+        }
+        return response;
+    }
+
+    private void amend(Request request, TopicPartition partition, ListOffsetsPartitionResponse answer) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(partition.topic());
+        Cuts cuts = link == null ? null : Shard.cuts(view, link);
+        var log = broker.server().replicaManager().localLog(partition);
+        if (cuts == null || !cuts.lossy() || log.isEmpty()) {
+            return;
+        }
+        PartitionId id = LinkView.id(log.get());
+        OptionalLong stood = owed.asked(client(request), request.context().connectionId, id, nowMs());
+        if (stood.isEmpty() || !asksForLatest(request, partition)) {
+            return;
+        }
+        if (cuts.pending().contains(id)) {
+            answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()).setOffset(-1);
+        } else {
+            long place = Math.max(
+                    Math.min(stood.getAsLong(), cut(cuts, id)), log.get().logStartOffset());
+            answer.setOffset(Math.min(answer.offset(), place));
+        }
+    }
+
+    /** A partition without a cut has only records from after the failover. */
+    static long cut(Cuts cuts, PartitionId partition) {
+        Position cut = cuts.positions().get(partition);
+        return cut == null ? 0 : cut.offset();
+    }
+
+    private static boolean asksForLatest(Request request, TopicPartition partition) {
+        return request.body(ListOffsetsRequest.class).topics().stream()
+                .filter(topic -> topic.name().equals(partition.topic()))
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(asked -> asked.partitionIndex() == partition.partition()
+                        && asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

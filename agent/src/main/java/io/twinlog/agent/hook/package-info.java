@@ -1,0 +1,2 @@
+/** Weaves the hooks into Kafka's classes, and checks that they fit its release. */
+package io.twinlog.agent.hook;

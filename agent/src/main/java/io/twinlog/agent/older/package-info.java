@@ -1,0 +1,2 @@
+/** Stands in for the methods that an older Kafka release lacks. */
+package io.twinlog.agent.older;

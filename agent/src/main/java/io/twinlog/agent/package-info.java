@@ -1,0 +1,2 @@
+/** The entry point of the Java agent, and a node's own settings. */
+package io.twinlog.agent;

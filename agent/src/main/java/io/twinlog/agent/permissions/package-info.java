@@ -1,0 +1,2 @@
+/** Keeps ACLs, credentials and quotas the same on both clusters. */
+package io.twinlog.agent.permissions;

@@ -1,0 +1,2 @@
+/** Takes recovery points on the writer, and honours them on the standby. */
+package io.twinlog.agent.point;

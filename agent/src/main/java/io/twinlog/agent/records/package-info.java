@@ -1,0 +1,2 @@
+/** Stores the history and the quarantine in Twinlog's own topics. */
+package io.twinlog.agent.records;

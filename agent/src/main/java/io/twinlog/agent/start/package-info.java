@@ -1,0 +1,2 @@
+/** Assembles the components as a broker starts, and hands them Kafka's metadata and requests. */
+package io.twinlog.agent.start;

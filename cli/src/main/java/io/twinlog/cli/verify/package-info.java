@@ -1,0 +1,2 @@
+/** Compares the two clusters' records. */
+package io.twinlog.cli.verify;

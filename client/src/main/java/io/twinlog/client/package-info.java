@@ -1,0 +1,2 @@
+/** Calls a cluster over Kafka's listeners. */
+package io.twinlog.client;

@@ -1,0 +1,2 @@
+/** The driver: switchover, failover, rejoin, and changes of a link. */
+package io.twinlog.core.flip;

@@ -1,0 +1,2 @@
+/** The rules for consumer groups' offsets at a flip. */
+package io.twinlog.core.groups;

@@ -1,0 +1,2 @@
+/** The leases by which only one cluster writes. */
+package io.twinlog.core.lease;

@@ -1,0 +1,2 @@
+/** A link's settings and state. */
+package io.twinlog.core.link;

@@ -1,0 +1,2 @@
+/** What every package of the protocol uses. */
+package io.twinlog.core;

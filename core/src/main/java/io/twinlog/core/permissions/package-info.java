@@ -1,0 +1,2 @@
+/** The rules for merging two clusters' permissions. */
+package io.twinlog.core.permissions;

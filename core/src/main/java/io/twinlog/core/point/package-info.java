@@ -1,0 +1,2 @@
+/** The recovery point: how it is taken, found and stored. */
+package io.twinlog.core.point;

@@ -1,0 +1,2 @@
+/** The rules for comparing two clusters' settings. */
+package io.twinlog.core.readiness;

@@ -1,0 +1,2 @@
+/** Joins the brokers' reports into a link's status and metrics. */
+package io.twinlog.core.status;

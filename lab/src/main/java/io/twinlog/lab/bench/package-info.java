@@ -1,0 +1,2 @@
+/** The benchmark, beside MirrorMaker. */
+package io.twinlog.lab.bench;

@@ -1,0 +1,2 @@
+/** The demo. */
+package io.twinlog.lab.demo;

@@ -1,0 +1,2 @@
+/** Judges a drill's recording and files against the promises. */
+package io.twinlog.lab.drill.check;

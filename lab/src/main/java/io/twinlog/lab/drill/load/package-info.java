@@ -1,0 +1,2 @@
+/** A drill's producers and consumers. */
+package io.twinlog.lab.drill.load;

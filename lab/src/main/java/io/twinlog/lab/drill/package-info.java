@@ -1,0 +1,2 @@
+/** Runs flips and faults under load. */
+package io.twinlog.lab.drill;

@@ -1,0 +1,2 @@
+/** A drill's profiles, steps and faults. */
+package io.twinlog.lab.drill.plan;

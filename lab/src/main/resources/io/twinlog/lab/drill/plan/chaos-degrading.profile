@@ -1,0 +1,3 @@
+# As chaos-zero-loss, with a writer that degrades.
+base = chaos-zero-loss
+zero_loss = degrade

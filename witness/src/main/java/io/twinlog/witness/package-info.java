@@ -1,0 +1,2 @@
+/** The witness at the third site, and its client. */
+package io.twinlog.witness;
