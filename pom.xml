@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twinlog</groupId>
   <artifactId>twinlog-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Twinlog</name>
   <description>Offset-preserving mirroring inside stock Apache Kafka brokers.</description>
@@ -20,7 +20,6 @@
     <module>cli</module>
     <module>dist</module>
     <module>system-tests/kafka-4.3</module>
-    <module>system-tests/frameworks</module>
     <module>system-tests</module>
   </modules>
 
@@ -29,9 +28,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
     <jackson.version>2.21.7</jackson.version>
-    <!-- Each system test class runs about ten processes: one class at a time for each four cores. -->
-    <system.forks>0.25C</system.forks>
-    <unit.forks>0.125C</unit.forks>
+    <!-- Each system test class runs about ten processes: one class at a time for each five cores. -->
+    <system.forks>0.2C</system.forks>
   </properties>
 
   <dependencies>
@@ -96,8 +94,6 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
-          <!-- So that the simulations run side by side. -->
-          <configuration><forkCount>${unit.forks}</forkCount></configuration>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -259,27 +259,3 @@ tests:
             exp_annotations:
               summary: "Link bad waits for an operator's decision: failover-withheld."
               description: Run 'twinlog check' for the choices.
-
-  - name: zero-loss writes that wait, and a degraded period that lasts
-    interval: 1m
-    input_series:
-      - {series: 'twinlog_link_zero_loss_wait_seconds{link="bad", job="east"}', values: 3 63}
-      - {series: 'twinlog_link_zero_loss_wait_seconds{link="ok", job="east"}', values: 0.07 0.07}
-      - {series: 'twinlog_link_degraded{link="bad", job="east"}', values: 1 1}
-      - {series: 'twinlog_link_degraded{link="ok", job="east"}', values: 1 0}
-    alert_rule_test:
-      - {alertname: TwinlogDegraded, eval_time: 30s}
-      - alertname: TwinlogWritesWaiting
-        eval_time: 15s
-        exp_alerts:
-          - exp_labels: {link: bad, severity: critical}
-            exp_annotations:
-              summary: The zero-loss writes of link bad wait for the standby.
-              description: Run 'twinlog status' on the writer for the cause and the choices.
-      - alertname: TwinlogDegraded
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: {link: bad, severity: critical}
-            exp_annotations:
-              summary: A failover of link bad would not be lossless.
-              description: Run 'twinlog status' for the cause. It ends by itself once the standby has caught up.

@@ -51,20 +51,6 @@ groups:
         annotations:
           summary: "A failover of link {{ $labels.link }} would lose {{ $value | humanizeDuration }} of writes."
           description: "'twinlog status' lists the worst partitions first."
-      - alert: TwinlogWritesWaiting
-        expr: max by (link) (twinlog_link_zero_loss_wait_seconds) > 1
-        for: 15s
-        labels: {severity: critical}
-        annotations:
-          summary: "The zero-loss writes of link {{ $labels.link }} wait for the standby."
-          description: "Run 'twinlog status' on the writer for the cause and the choices."
-      - alert: TwinlogDegraded
-        expr: max by (link) (twinlog_link_degraded) == 1
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "A failover of link {{ $labels.link }} would not be lossless."
-          description: "Run 'twinlog status' for the cause. It ends by itself once the standby has caught up."
       - alert: TwinlogNoLease
         expr: max by (link) (twinlog_problem{code="no-lease"}) == 1
         for: 15s

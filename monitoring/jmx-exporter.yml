@@ -25,17 +25,6 @@ rules:
     help: 1 while mirroring is paused
     type: GAUGE
     labels: {link: "$1"}
-  - pattern: 'twinlog<type=Link, name=Degraded, link=([^,>]+)><>Value'
-    name: twinlog_link_degraded
-    help: 1 while a failover would not be lossless for the zero-loss topics
-    type: GAUGE
-    labels: {link: "$1"}
-  - pattern: 'twinlog<type=Link, name=ZeroLossWaitMs, link=([^,>]+)><>Value'
-    name: twinlog_link_zero_loss_wait_seconds
-    help: The longest wait of a zero-loss write for the standby
-    type: GAUGE
-    valueFactor: 0.001
-    labels: {link: "$1"}
   - pattern: 'twinlog<type=Link, name=PartitionCount, link=([^,>]+)><>Value'
     name: twinlog_link_partitions
     help: Partitions in the link

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>twinlog-system-tests</artifactId>
   <description>Tests on real clusters, one process a node.</description>
@@ -24,14 +24,6 @@
       <!-- Only orders the build: sandboxes run the release in dist/target. -->
       <groupId>io.twinlog</groupId>
       <artifactId>twinlog-dist</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
-    </dependency>
-    <dependency>
-      <!-- The same: its applications run in processes of their own. -->
-      <groupId>io.twinlog</groupId>
-      <artifactId>twinlog-frameworks</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
       <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
@@ -99,26 +91,9 @@
         </executions>
       </plugin>
       <plugin>
-        <!-- Failsafe orders classes by the times of its last run, which a fresh checkout lacks. -->
-        <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.1.0</version>
-        <executions>
-          <execution>
-            <phase>pre-integration-test</phase>
-            <goals><goal>run</goal></goals>
-            <configuration>
-              <target><copy file="class-times.csv" tofile=".surefire-times" overwrite="true"/></target>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.6</version>
+        <version>3.5.4</version>
         <configuration>
-          <!-- New classes first, then the longest. -->
-          <runOrder>balanced</runOrder>
-          <runOrderStatisticsFileChecksum>times</runOrderStatisticsFileChecksum>
           <forkCount>${system.forks}</forkCount>
           <reuseForks>false</reuseForks>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>

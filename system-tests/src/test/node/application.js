@@ -1,6 +1,6 @@
 // The twin of JavaApplication.java on kafkajs.
 const { setTimeout: sleep } = require('node:timers/promises')
-const { Kafka, KafkaJSProtocolError, logLevel } = require('kafkajs')
+const { Kafka, logLevel } = require('kafkajs')
 
 const PARTITIONS = [0, 1, 2, 3, 4, 5]
 const PAUSE_MS = 20
@@ -55,7 +55,6 @@ async function beginOnNewProducer () {
 /**
  * @param {import('kafkajs').Transaction} transaction
  * @param {number} number
- * @returns {Promise<boolean>} whether its producer can go on
  */
 async function fill (transaction, number) {
   try {
@@ -65,29 +64,24 @@ async function fill (transaction, number) {
     await sleep(PAUSE_MS)
   } catch (failure) {
     await transaction.abort()
-    say('aborted', number, failure)
-    // After a connection has failed at the wrong moment, the library keeps that broker's lock for good.
-    return failure instanceof KafkaJSProtocolError
+    return say('aborted', number, failure)
   }
   await transaction.commit()
   say('committed', number)
-  return true
 }
 
 async function transact () {
   let [producer, transaction] = await beginOnNewProducer()
   for (let number = 0; ; number++) {
     try {
-      if (await fill(transaction, number)) {
-        transaction = await producer.transaction()
-        continue
-      }
+      await fill(transaction, number)
+      transaction = await producer.transaction()
     } catch (failure) {
       // The library tries a commit or an abort only once, and can do neither afterwards.
       say('unknown', number, failure)
+      await producer.disconnect();
+      [producer, transaction] = await beginOnNewProducer()
     }
-    await producer.disconnect();
-    [producer, transaction] = await beginOnNewProducer()
   }
 }
 

@@ -1,9 +1,6 @@
 package io.twinlog;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -62,22 +59,6 @@ class ArchitectureTest {
                         "org.apache.kafka.image..",
                         "org.apache.kafka.metadata..",
                         "io.twinlog.agent..")
-                .check(PRODUCT);
-    }
-
-    /** The exceptions are the edges that close today's cycles. None may be added. */
-    @Test
-    void noPackagesFormACycle() {
-        slices().matching("io.twinlog.(**)")
-                .should()
-                .beFreeOfCycles()
-                .ignoreDependency(
-                        resideInAPackage("..core.link"),
-                        resideInAnyPackage("..core.call", "..core.store", "..core.report"))
-                .ignoreDependency(resideInAPackage("..core.store"), resideInAPackage("..core.call"))
-                .ignoreDependency(resideInAPackage("..core.call"), resideInAPackage("..core.lease"))
-                .ignoreDependency(resideInAPackage("..agent.sync"), resideInAPackage("..agent.permissions"))
-                .ignoreDependency(resideInAPackage("..twinlog.cli"), resideInAPackage("..twinlog.cli.*"))
                 .check(PRODUCT);
     }
 

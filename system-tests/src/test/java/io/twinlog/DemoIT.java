@@ -23,7 +23,7 @@ class DemoIT {
                         "failover, to west",
                         "rejoin, on east",
                         "switchover, to east");
-        assertThat(run.stdout()).contains("Every promise held", "P7");
+        assertThat(run.stdout()).contains("Every promise held");
         String folder = Pattern.compile("witness in (.+)\\.")
                 .matcher(run.stderr())
                 .results()

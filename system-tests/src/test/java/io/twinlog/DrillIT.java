@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Installation;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -16,14 +12,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DrillIT {
     @ParameterizedTest
     @CsvSource({"smoke, failover_s", "chaos-short, failover_isolated_s"})
-    void everyPromiseHolds(String profile, String failoverFigure, @TempDir Path dir) throws IOException {
-        Path python = Path.of(System.getProperty("twinlog.root"), ".tools/python/bin/python");
-        Path file = Files.writeString(
-                dir.resolve("drill.profile"),
-                "base = " + profile + (Files.isExecutable(python) ? "\nlibrdkafka_python = " + python : ""));
-
-        CommandRun run = CommandRun.of(
-                Installation.find(), List.of("drill", "--profile", file.toString(), "--seed", "1", "--json"));
+    void everyPromiseHolds(String profile, String failoverFigure) {
+        CommandRun run =
+                CommandRun.of(Installation.find(), List.of("drill", "--profile", profile, "--seed", "1", "--json"));
 
         assertThat(run.exitCode()).as(run.stderr() + run.stdout()).isZero();
         assertThat(run.json().required("violations")).isEmpty();

@@ -18,7 +18,7 @@ public final class Agent {
             check(instrumentation);
         }
         try {
-            Weaver.install(instrumentation, Agent::halt);
+            Weaver.install(instrumentation);
             settings = NodeSettings.of(settingsFile);
         } catch (RuntimeException | LinkageError e) {
             throw halt(e);
@@ -27,7 +27,7 @@ public final class Agent {
 
     private static void check(Instrumentation instrumentation) {
         try {
-            System.out.println(Weaver.check(instrumentation, Agent::halt));
+            System.out.println(Weaver.check(instrumentation));
             Runtime.getRuntime().halt(0);
         } catch (RuntimeException | LinkageError e) {
             System.out.println(Futures.message(e));

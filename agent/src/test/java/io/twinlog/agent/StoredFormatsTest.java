@@ -52,8 +52,8 @@ class StoredFormatsTest {
             entry("report-slices", "core.flip.ReportSlices"),
             entry("outbox", "core.flip.Logbook$Outbox"),
             entry("point", "core.point.StoredPoint$Piece"),
-            entry("absent", "agent.replica.Absences$Note"),
-            entry("refill", "agent.replica.Refills$Refill"),
+            entry("absent", "agent.mirror.Absences$Note"),
+            entry("refill", "agent.mirror.Refills$Refill"),
             entry("access", "agent.sync.LocalAccess$Ledger"),
             entry("spares", "agent.follow.Spares"),
             entry("closed", "core.link.ClosedListeners"));

@@ -5,6 +5,7 @@ import io.twinlog.lab.drill.ManualDrill;
 import io.twinlog.lab.drill.Report;
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Shard;
+import io.twinlog.lab.drill.load.Topics;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Profiles;
 import java.io.IOException;
@@ -87,10 +88,7 @@ final class DrillSteps {
         @Override
         void perform() {
             Layout layout = new Layout(choice.profile());
-            ManualDrill.prepare(
-                    layout,
-                    pair.with(List.of()),
-                    pair.commandConfig == null ? List.of() : List.of("--command-config=" + pair.commandConfig));
+            Topics.create(layout, pair.with(List.of()));
             output.result(Map.of("topics", layout.topicNames()), () -> "The topics are in sync on both clusters.");
         }
     }

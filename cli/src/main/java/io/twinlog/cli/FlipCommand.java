@@ -20,9 +20,6 @@ import picocli.CommandLine.Option;
 
 /** Orders a flip and reports its progress. The cluster drives it, so interrupting the command stops nothing. */
 abstract class FlipCommand extends ClusterCommand {
-    /** Clients catch up meanwhile, and Kafka replaces the leaders of a broker that died in the pause. */
-    private static final Duration BETWEEN_ATTEMPTS = Duration.ofSeconds(3);
-
     @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
     boolean dryRun;
 
@@ -40,17 +37,8 @@ abstract class FlipCommand extends ClusterCommand {
 
     abstract StartFlip order(@Nullable String link);
 
-    int attempts() {
-        return 1;
-    }
-
     /** @param cluster its name */
     abstract String question(String cluster);
-
-    /** Readies a link for its flip, and returns the order to give. */
-    StartFlip prepared(Remote cluster, StartFlip order, Consumer<String> tell) throws InterruptedException {
-        return order;
-    }
 
     @Override
     protected final void run(Remote cluster) throws InterruptedException {
@@ -109,22 +97,6 @@ abstract class FlipCommand extends ClusterCommand {
                 return cluster.insist(call, tell);
             }
         };
-        StartFlip ready = prepared(cluster, order, tell);
-        for (int attemptsLeft = attempts() - 1; ; attemptsLeft--) {
-            try {
-                return follow(patient, ready, tell);
-            } catch (Refusal refusal) {
-                if (attemptsLeft == 0 || !String.valueOf(refusal.getMessage()).contains(Progress.REOPENED)) {
-                    throw refusal;
-                }
-                tell.accept("the pause ran out of time and the writer reopened; trying again");
-                Thread.sleep(BETWEEN_ATTEMPTS.toMillis());
-            }
-        }
-    }
-
-    private static FlipReport follow(FlipStart.Cluster patient, StartFlip order, Consumer<String> tell)
-            throws InterruptedException {
         Progress progress = new FlipStart(patient).order(order);
         String told = "";
         FlipReport done;
@@ -148,10 +120,9 @@ abstract class FlipCommand extends ClusterCommand {
     static final class Switchover extends FlipCommand {
         @Option(
                 names = "--timeout",
+                defaultValue = "30s",
                 paramLabel = "TIME",
-                description = "The longest pause of writes, after which the old writer reopens. "
-                        + "Without it the pause is at most 8s, and is tried up to three times.")
-        @Nullable
+                description = "The longest pause of writes, after which the old writer reopens (${DEFAULT-VALUE}).")
         Duration timeout;
 
         @Option(
@@ -159,28 +130,10 @@ abstract class FlipCommand extends ClusterCommand {
                 description = "Abort the transactions that are open, as a failover does. By default they go on.")
         boolean abortOpenTransactions;
 
-        @Option(
-                names = "--leave-first-copies",
-                description = "Go ahead without the topics whose first copy is unfinished. They stay with the old "
-                        + "writer in a new link, which no listener follows, and their copy goes on.")
-        boolean leaveFirstCopies;
-
-        @Override
-        StartFlip prepared(Remote cluster, StartFlip order, Consumer<String> tell) throws InterruptedException {
-            return leaveFirstCopies
-                    ? order(FirstCopiesLeft.in(cluster, order, tell)).after(order.startMs(), order.connectMs())
-                    : order;
-        }
-
         @Override
         StartFlip order(@Nullable String link) {
-            return new StartFlip(link, Kind.SWITCHOVER, dryRun, timeout == null ? 0 : timeout.toMillis(), false)
+            return new StartFlip(link, Kind.SWITCHOVER, dryRun, timeout.toMillis(), false)
                     .abortingOpenTransactions(abortOpenTransactions);
-        }
-
-        @Override
-        int attempts() {
-            return timeout == null ? 3 : 1;
         }
 
         @Override

@@ -39,12 +39,6 @@ final class FlipText {
     static String details(FlipReport report) {
         String were = report.dryRun() ? "would be" : "were";
         StringBuilder text = new StringBuilder();
-        if (report.kind() == Kind.FAILOVER && report.lossless() != null) {
-            text.append(
-                    report.lossless()
-                            ? "Lossless: zero-loss topics keep all that was acknowledged or read.\n"
-                            : "Not known to be lossless: " + report.doubt() + ".\n");
-        }
         if (report.lossWindow() != null) {
             text.append(window(report.lossWindow(), were));
         }

@@ -1,15 +1,12 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.ClusterNames;
-import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.CreateLink;
 import io.twinlog.core.call.Operator.DeleteLink;
 import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.Operator.ListLinks;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
@@ -213,12 +210,6 @@ final class LinkCommands {
                 description = "Remove it here only, on your word that the other cluster will never return.")
         boolean vouchPeerDead;
 
-        @Option(
-                names = "--widen-grants",
-                description =
-                        "Go ahead although wildcard or prefixed ACLs that crossed the last link then open other names too.")
-        boolean widenGrants;
-
         @Mixin
         Confirmation confirmation;
 
@@ -226,12 +217,6 @@ final class LinkCommands {
         protected void run(Remote cluster) {
             Link link = cluster.ask(new DescribeLink(options.link())).link();
             String name = link.name();
-            List<String> widened = widenGrants ? List.of() : widenedGrants(cluster, name);
-            if (!widened.isEmpty()) {
-                throw new Refusal(
-                        "Nothing was changed, since without the link these grants would open other topics or groups too: "
-                                + Text.some(widened, 3) + ". Replace them with narrower ones, or add --widen-grants.");
-            }
             confirmation.ask(() -> "Remove link '%s' between %s and %s, and end its protection?"
                     .formatted(name, cluster.name(), cluster.peerName(link)));
             cluster.order(new DeleteLink(name, vouchPeerDead));
@@ -239,14 +224,6 @@ final class LinkCommands {
                     Map.of("deleted", name),
                     () -> "Link '" + name
                             + "' is deleted. On the cluster that did not write, its following listeners stay closed until 'link reopen-listeners'.");
-        }
-
-        private static List<String> widenedGrants(Remote cluster, String link) {
-            try {
-                return cluster.ask(new LinkChecks.FindWidenedGrants(link)).reasons();
-            } catch (Unsupported earlierRelease) {
-                return List.of();
-            }
         }
     }
 

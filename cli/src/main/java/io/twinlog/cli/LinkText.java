@@ -45,7 +45,6 @@ final class LinkText {
                   Following listeners:  %s
                   Catch-up limit:       %s
                   Automatic failover:   %s
-                  Zero loss:            %s
                 """.formatted(
                         spec.name(),
                         spec.paused() ? " (paused)" : "",
@@ -61,8 +60,7 @@ final class LinkText {
                         filter(spec.principals()),
                         orNone(spec.followingListeners()),
                         throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker",
-                        PolicyOptions.describe(spec.failover()),
-                        PolicyOptions.describe(spec.zeroLoss()));
+                        PolicyOptions.describe(spec.failover()));
     }
 
     static String filter(NameFilter filter) {

@@ -5,6 +5,7 @@ import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
 import io.twinlog.client.SettingsFile;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -13,6 +14,7 @@ import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
+import java.nio.BufferUnderflowException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster as the command line sees it. Its failures are sentences for the operator. */
@@ -37,6 +40,7 @@ public final class Remote implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final Duration FIRST_REMINDER = Duration.ofMillis(2500);
     private static final Duration REMINDERS = Duration.ofSeconds(5);
+    private static final int MOST_GREETINGS = 4;
     private static final String ASK_AGAIN = "try again, or look at its brokers' logs.";
 
     private final List<String> bootstrap;
@@ -153,11 +157,7 @@ public final class Remote implements AutoCloseable {
     }
 
     String nameOf(String clusterId) {
-        return nameOf(clusterId, clusterId);
-    }
-
-    public String nameOf(String clusterId, String otherwise) {
-        return names().byId().getOrDefault(clusterId, otherwise);
+        return names().byId().getOrDefault(clusterId, clusterId);
     }
 
     void name(ClusterNames.NameClusters naming) {
@@ -199,15 +199,28 @@ public final class Remote implements AutoCloseable {
 
     /** Finds a broker that answers before anything is sent, so that a wrong address has certainly changed nothing. */
     void greet() {
+        for (int tried = 1; !greeted; tried++) {
+            try {
+                client.withBroker(GREETING_LIMIT, broker -> connections.with(broker, GREETING_LIMIT, Remote::hello));
+                greeted = true;
+            } catch (NoAnswer e) {
+                if (tried >= Math.min(bootstrap.size(), MOST_GREETINGS)) {
+                    throw new NoAnswer(("No Kafka broker answers at %s (%s); check the address, that the cluster is up,"
+                                    + " and that --command-config matches the listener's security.")
+                            .formatted(Text.some(bootstrap, 3), e.getMessage()));
+                }
+            } catch (KafkaException e) {
+                throw new Refusal("The client settings cannot be used (" + e.getMessage()
+                        + "); correct the file given as --command-config.");
+            }
+        }
+    }
+
+    private static Object hello(KafkaConnection connection) {
         try {
-            greeted = greeted || client.withBroker(GREETING_LIMIT, broker -> true);
-        } catch (NoAnswer e) {
-            throw new NoAnswer(("No Kafka broker answers at %s (%s); check the address, that the cluster is up,"
-                            + " and that --command-config matches the listener's security.")
-                    .formatted(Text.some(bootstrap, 3), e.getMessage()));
-        } catch (KafkaException e) {
-            throw new Refusal("The client settings cannot be used (" + e.getMessage()
-                    + "); correct the file given as --command-config.");
+            return connection.call(new ApiVersionsRequest.Builder(), GREETING_LIMIT);
+        } catch (KafkaException | BufferUnderflowException notKafka) {
+            throw new NoAnswer(connection.endpoint() + " answered in another protocol");
         }
     }
 

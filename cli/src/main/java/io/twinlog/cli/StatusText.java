@@ -57,9 +57,7 @@ final class StatusText {
 
     /** The first line, if there is one that nobody may miss. */
     static String alarm(LinkStatus status) {
-        return status.has(Problem.NO_WRITER)
-                ? "NO CLUSTER TAKES WRITES.\n"
-                : status.has(Problem.WRITES_WAITING) ? "ZERO-LOSS WRITES ARE WAITING.\n" : "";
+        return status.has(Problem.NO_WRITER) ? "NO CLUSTER TAKES WRITES.\n" : "";
     }
 
     private static String releases(LinkStatus status) {
@@ -90,15 +88,8 @@ final class StatusText {
         if (!status.releases().isEmpty()) {
             text.append(".  Twinlog ").append(releases(status));
         }
-        if (!status.protection().equals(LinkStatus.ASYNCHRONOUS)) {
-            text.append(
-                    status.protection().equals(LinkStatus.ZERO_LOSS)
-                            ? ".\n  Protection: zero-loss. On other topics, a failover would lose: "
-                            : ".\n  Protection: DEGRADED. A failover would lose: ");
-        } else {
-            text.append(".\n  A failover would lose: ");
-        }
-        text.append(status.lossMs() == null ? Text.UNKNOWN : "up to " + Text.time(status.lossMs()) + " of writes");
+        text.append(".\n  A failover would lose: ")
+                .append(status.lossMs() == null ? Text.UNKNOWN : "up to " + Text.time(status.lossMs()) + " of writes");
         text.append(".\n  Lag in records: %s, over %s of %s.\n"
                 .formatted(
                         Text.number(status.lagRecords()),

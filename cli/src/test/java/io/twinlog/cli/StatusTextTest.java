@@ -67,7 +67,6 @@ class StatusTextTest {
                 Map.of(),
                 syncs,
                 problems,
-                Map.of("broker 1", "0.3.0", "witness", "0.3.0"),
-                LinkStatus.ASYNCHRONOUS);
+                Map.of("broker 1", "0.3.0", "witness", "0.3.0"));
     }
 }

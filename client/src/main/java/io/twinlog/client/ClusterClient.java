@@ -4,7 +4,6 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.call.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,15 +45,12 @@ public final class ClusterClient {
     /** Sends a call and waits. It tries other brokers only while it cannot connect, so the call is sent at most once. */
     public <R> R call(Call<R> call, Duration timeout) {
         long deadline = System.nanoTime() + timeout.toNanos();
-        return withBroker(timeout, broker -> {
-                    Duration left = Duration.ofNanos(deadline - System.nanoTime());
-                    Reply reply = Carrier.send(connections, broker, Envelope.of(call, left, clusterId));
-                    // Thrown here, so that the next call tries another address.
-                    if (String.valueOf(reply.error()).contains(Reply.WRONG_CLUSTER)) {
-                        throw new Refusal(String.valueOf(reply.error()));
-                    }
-                    return reply;
-                })
+        return withBroker(
+                        timeout,
+                        broker -> Carrier.send(
+                                connections,
+                                broker,
+                                Envelope.of(call, Duration.ofNanos(deadline - System.nanoTime()), clusterId)))
                 .open(call);
     }
 

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -133,14 +132,12 @@ class AutoFailoverIT {
             producer.beginTransaction();
             long first =
                     producer.send(new ProducerRecord<>(TOPIC, "debit")).get().offset();
-            sandbox.roundTrip(writer, standby, Duration.ofMillis(600));
+            sandbox.roundTrip(writer, standby, Duration.ofMillis(1000));
             var switchover = CompletableFuture.supplyAsync(
                     () -> sandbox.run(standby, "switchover", "--timeout", "10s"), task -> new Thread(task).start());
-            Pattern handedOver = Pattern.compile(
-                    "phase=REJOINING generation=%d |phase=FENCED generation=%d .*is offered".formatted(next, next - 1));
             Path log = sandbox.cluster(writer).brokers().get(0).output();
             soon().pollInterval(Duration.ofMillis(10))
-                    .until(() -> handedOver.matcher(Files.readString(log)).find());
+                    .until(() -> Files.readString(log).contains("phase=REJOINING generation=" + next));
             sandbox.kill(standby);
             sandbox.roundTrip(writer, standby, Duration.ZERO);
             soon().until(() -> role(writer).equals("writer"));

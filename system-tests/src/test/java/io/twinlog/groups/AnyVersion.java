@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.BoundField;
@@ -13,7 +12,6 @@ import org.apache.kafka.common.protocol.types.Struct;
 import org.apache.kafka.common.protocol.types.TaggedFields;
 import org.apache.kafka.common.protocol.types.Type;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +19,7 @@ import org.jspecify.annotations.Nullable;
 record AnyVersion(String group, String topic, Uuid topicId) {
     /** @param numbers by the field's name; any other is 0, or -1 where that means none */
     AbstractRequest request(ApiKeys api, short version, Map<String, Long> numbers) {
-        // Metadata has a field for the ID two versions before it may be used.
-        AnyVersion filler =
-                api == ApiKeys.METADATA && version < 12 ? new AnyVersion(group, topic, Uuid.ZERO_UUID) : this;
-        Struct request = filler.fill(api.messageType.requestSchemas()[version], numbers);
+        Struct request = fill(api.messageType.requestSchemas()[version], numbers);
         ByteBuffer bytes = ByteBuffer.allocate(request.sizeOf());
         request.writeTo(bytes);
         return AbstractRequest.parseRequest(api, version, new ByteBufferAccessor(bytes.flip())).request;
@@ -48,31 +43,24 @@ record AnyVersion(String group, String topic, Uuid topicId) {
                     : new Object[] {value(name, type.arrayElementType().orElseThrow(), numbers)};
         }
         if (type.toString().endsWith("RECORDS")) {
-            return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+            return MemoryRecords.EMPTY;
         }
         if (type.isNullable()) {
-            return name.equals("name") ? topic : name.startsWith("protocol_") ? "consumer" : null;
+            return name.equals("name") ? topic : null;
         }
         if (type instanceof Schema inner) {
             return fill(inner, numbers);
-        }
-        if (name.matches("resource_type.*|pattern_type.*|resource_pattern_type|operation|permission_type")) {
-            // An ACL's codes begin with two that are no value.
-            return Byte.valueOf((byte) 3);
         }
         long number = numbers.getOrDefault(
                 name, name.matches(".*(epoch|generation_id|replica_id|producer_id|retention_time_ms)") ? -1L : 0L);
         return switch (type.toString().replace("COMPACT_", "")) {
             case "STRING" ->
-                name.matches("group.*|key|coordinator_keys|transactional_id")
-                        ? group
-                        : name.equals("member_id") ? "" : topic;
+                name.matches("group.*|key|coordinator_keys") ? group : name.equals("member_id") ? "" : topic;
             case "UUID" -> topicId;
             case "BOOLEAN" -> Boolean.FALSE;
             case "INT8" -> Byte.valueOf((byte) number);
             case "INT16" -> Short.valueOf((short) number);
-            case "FLOAT64" -> Double.valueOf((double) number);
-            case "INT32", "UINT16" -> Integer.valueOf((int) number);
+            case "INT32" -> Integer.valueOf((int) number);
             case "INT64" -> Long.valueOf(number);
             default -> ByteBuffer.allocate(0);
         };

@@ -61,8 +61,6 @@ class StreamsThreadsIT {
                 awaitProgress(east, input);
                 west.awaitOffset(IDLE, quiet, 1);
                 sandbox.awaitPromotable(WEST);
-                soon().untilAsserted(() -> assertThat(sandbox.run(WEST, "check").stdout())
-                        .contains("group_streams_protocol", BUSY + ", " + IDLE));
 
                 sandbox.kill(EAST);
                 sandbox.twinlog(WEST, "failover");

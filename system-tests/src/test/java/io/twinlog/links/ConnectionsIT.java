@@ -5,9 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.twinlog.client.Dialer;
-import io.twinlog.client.Endpoint;
-import io.twinlog.client.KafkaConnection;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -23,9 +20,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.requests.DescribeClusterRequest;
-import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -97,28 +91,6 @@ class ConnectionsIT {
                 // A stalled feed gives up after ten seconds.
                 awaitCopied(standby, write(producer), Duration.ofSeconds(8));
             }
-        }
-    }
-
-    /** Kafka's selector would wait on the socket, with the login's answer already in its TLS buffer. */
-    @Test
-    @Order(1)
-    void aLoginsAnswerThatArrivesTogetherWithAnotherIsReadAtOnce() throws Exception {
-        Duration limit = Duration.ofSeconds(8);
-        String peer = bootstrap.address(Node.PEER);
-        Dialer dialer = Dialer.of(() -> sandbox.clientSettings(User.TWINLOG, peer));
-        var request = new DescribeClusterRequest(new DescribeClusterRequestData(), (short) 0);
-        try (JoiningProxy proxy = new JoiningProxy(Endpoint.parse(peer));
-                KafkaConnection connection = KafkaConnection.open(proxy.endpoint(), dialer, limit)) {
-            proxy.joinNextTwoAnswers();
-            connection.send(request, limit);
-            // The next request begins a login.
-            Thread.sleep(1_200);
-
-            connection.send(request, limit);
-
-            assertThat(List.of(connection.receive(limit), connection.receive(limit)))
-                    .allMatch(answer -> answer instanceof DescribeClusterResponse);
         }
     }
 

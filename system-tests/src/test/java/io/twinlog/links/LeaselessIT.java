@@ -95,7 +95,6 @@ class LeaselessIT {
         InitProducerIdResponseData producer =
                 await().atMost(TIMEOUT).until(LeaselessIT::initProducer, answer -> answer != null);
         List<ApiKeys> known = new ArrayList<>(RequestTypes.needingNoLease());
-        known.addAll(RequestTypes.FENCED_AFTER_A_LOGIN);
         known.addAll(RequestTypes.changes(0, producer).keySet());
         assertThat(known).containsExactlyInAnyOrderElementsOf(ApiKeys.brokerApis());
         provideWhatIsDeleted();

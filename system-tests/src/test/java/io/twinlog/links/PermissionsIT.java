@@ -123,13 +123,6 @@ class PermissionsIT {
         sandbox.start(WEST);
         assertThat(sees(WEST, "pay-prod")).isTrue();
         assertThat(sees(WEST, "made-later")).isFalse();
-
-        for (String cluster : BOTH) {
-            eventually(() -> assertThat(sandbox.run(WEST, "check").exitCode()).isZero());
-            assertThat(sandbox.run(cluster, "link", "delete").stderr())
-                    .contains("ALLOW READ TOPIC LITERAL *", "on the standby", "--widen-grants")
-                    .doesNotContain("DENY");
-        }
     }
 
     @Test

@@ -4,7 +4,6 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.links.Side.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.SettingsFile;
@@ -16,11 +15,16 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.lab.sandbox.Security;
 import io.twinlog.lab.sandbox.User;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -33,7 +37,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -76,7 +79,7 @@ class ReadinessIT {
         standby = sandbox.west().brokers().get(0);
         alike = SettingsFile.read(Path.of(standby.dir(), "server.properties"));
         try (Admin east = root(EAST)) {
-            east.createTopics(List.of(new NewTopic("orders", 1, (short) 1), new NewTopic("audit", 1, (short) 1)))
+            east.createTopics(List.of(new NewTopic("orders", 1, (short) 1)))
                     .all()
                     .get();
         }
@@ -111,21 +114,7 @@ class ReadinessIT {
             byte[] token =
                     application.createDelegationToken().delegationToken().get().hmac();
             awaitFailure("delegation-tokens", "application");
-            application.renewDelegationToken(token).expiryTimestamp().get();
-
-            sandbox.isolate(EAST);
-            eventually(() -> assertThatThrownBy(() -> application
-                            .renewDelegationToken(token)
-                            .expiryTimestamp()
-                            .get())
-                    .hasCauseInstanceOf(PolicyViolationException.class));
-            assertThatThrownBy(() -> application
-                            .createDelegationToken()
-                            .delegationToken()
-                            .get())
-                    .hasCauseInstanceOf(PolicyViolationException.class);
             application.expireDelegationToken(token).expiryTimestamp().get();
-            sandbox.heal(EAST);
         }
     }
 
@@ -152,35 +141,11 @@ class ReadinessIT {
         Path witness = sandbox.dir().resolve("witness/witness.properties");
         Map<String, String> before = SettingsFile.read(witness);
         certificates.trust(Sandbox.WITNESS, Sandbox.WITNESS, "brief");
-        Settings.write(witness, before, certificates.presenting("", "brief"));
+        write(witness, before, certificates.presenting("", "brief"));
 
         eventually(() -> assertThat(texts(sandbox.twinlog(WEST, "check"), "certificate-expires"))
                 .contains("CN=brief"));
-        Settings.write(witness, before, Map.of());
-    }
-
-    @Test
-    @Order(4)
-    void anApplicationThatIsASuperUserOfTheWriterAlone() throws Exception {
-        Node writer = sandbox.east().brokers().get(0);
-        Map<String, String> before = SettingsFile.read(Path.of(writer.dir(), "server.properties"));
-        Settings.restart(sandbox, writer, before, Map.of("super.users", before.get("super.users") + ";User:chief"));
-        try (Admin east = root(EAST)) {
-            east.alterUserScramCredentials(List.of(Security.credential("chief", "its-secret")))
-                    .all()
-                    .get();
-        }
-        Map<String, Object> settings = sandbox.clientSettings(writer.address(Node.CLIENTS));
-        settings.putAll(sandbox.security().login("", "chief", "its-secret"));
-        // Its request for a producer ID may go to the standby, whose refusal already stops it.
-        settings.put("enable.idempotence", false);
-        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            producer.send(new ProducerRecord<>("audit", "entry")).get();
-        }
-
-        awaitFailure("principal-differs", "User:chief in super.users", "a password for User:chief");
-
-        Settings.restart(sandbox, writer, before, Map.of());
+        write(witness, before, Map.of());
     }
 
     @Test
@@ -213,18 +178,12 @@ class ReadinessIT {
                 "group.consumer.assignors", "uniform",
                 "allow.everyone.if.no.acl.found", "true",
                 "listener.name.clients.sasl.enabled.mechanisms", "PLAIN",
-                "listener.name.clients.plain.sasl.jaas.config", PLAIN + " user_ann=\"not-a\";",
+                "listener.name.clients.plain.sasl.jaas.config", PLAIN + " user_ann=\"a\";",
                 "listener.name.clients.ssl.enabled.protocols", "TLSv1.3",
                 "listener.name.clients.ssl.client.auth", "required"));
         restartStandby(tighter);
 
-        awaitFailure(
-                "listener-differs",
-                "lacks SCRAM-SHA-512",
-                "lacks ben",
-                "lacks TLSv1.2",
-                "ssl.client.auth",
-                "password for ann");
+        awaitFailure("listener-differs", "lacks SCRAM-SHA-512", "lacks ben", "lacks TLSv1.2", "ssl.client.auth");
         JsonNode check = sandbox.run(WEST, "check").json();
         assertThat(limits).hasSizeGreaterThan(20);
         assertThat(texts(check, "setting-differs") + texts(check, "listener-differs"))
@@ -238,15 +197,10 @@ class ReadinessIT {
     @Order(6)
     void anAdvertisedAddressThatTheWriterCannotUse() throws IOException {
         String wrong = sandbox.east().brokers().get(0).address(Node.PEER);
-        String closed = "127.0.0.1:" + Settings.freePort();
         restartStandby(Map.of(
-                "advertised.listeners",
-                alike.get("advertised.listeners")
-                        .replace(standby.address(Node.RELAY), wrong)
-                        .replaceFirst("CLIENTS://[^,]*", "CLIENTS://" + closed)));
+                "advertised.listeners", alike.get("advertised.listeners").replace(standby.address(Node.RELAY), wrong)));
 
         awaitFailure("cannot-connect", wrong);
-        awaitFailure("listener-unreachable", closed);
         restartStandby(Map.of(
                 "transaction.max.timeout.ms", "1800000",
                 "group.min.session.timeout.ms", "1000",
@@ -317,6 +271,20 @@ class ReadinessIT {
     }
 
     private static void restartStandby(Map<String, String> differences) throws IOException {
-        Settings.restart(sandbox, standby, alike, differences);
+        sandbox.stop(standby.name());
+        write(Path.of(standby.dir(), "server.properties"), alike, differences);
+        sandbox.start(standby.name());
+    }
+
+    private static void write(Path file, Map<String, String> base, Map<String, String> changes) throws IOException {
+        Map<String, String> all = new HashMap<>(base);
+        all.putAll(changes);
+        Properties settings = new Properties();
+        settings.putAll(all);
+        Path draft = Path.of(file + ".new");
+        try (Writer out = Files.newBufferedWriter(draft)) {
+            settings.store(out, null);
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

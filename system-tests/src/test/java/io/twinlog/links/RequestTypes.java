@@ -63,17 +63,13 @@ final class RequestTypes {
     /** Nothing of these crosses a link. */
     private static final String CLUSTERS_OWN = """
             ALTER_REPLICA_LOG_DIRS ALTER_PARTITION_REASSIGNMENTS UPDATE_FEATURES UNREGISTER_BROKER UNREGISTER_CONTROLLER
-            ADD_RAFT_VOTER REMOVE_RAFT_VOTER EXPIRE_DELEGATION_TOKEN
+            ADD_RAFT_VOTER REMOVE_RAFT_VOTER CREATE_DELEGATION_TOKEN RENEW_DELEGATION_TOKEN EXPIRE_DELEGATION_TOKEN
             STREAMS_GROUP_TOPOLOGY_DESCRIPTION_UPDATE
             """;
 
     /** A member can commit nothing without the lease, and refusing its heartbeats would only cost a rebalance. */
     private static final String MEMBERSHIP =
             "JOIN_GROUP SYNC_GROUP HEARTBEAT LEAVE_GROUP CONSUMER_GROUP_HEARTBEAT STREAMS_GROUP_HEARTBEAT";
-
-    /** These need the lease, but Kafka takes them only after a login, so {@link ReadinessIT} sends them. */
-    static final List<ApiKeys> FENCED_AFTER_A_LOGIN =
-            List.of(ApiKeys.CREATE_DELEGATION_TOKEN, ApiKeys.RENEW_DELEGATION_TOKEN);
 
     /** Brokers send these on behalf of a share group's request, which is fenced. */
     private static final String BETWEEN_BROKERS =

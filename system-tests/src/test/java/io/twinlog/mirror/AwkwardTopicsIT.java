@@ -11,7 +11,6 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -124,10 +123,7 @@ class AwkwardTopicsIT {
 
     @Test
     @Order(4)
-    void aBatchThatTakesTheLineLongerThanAnyTimeoutArrivesAndHoldsUpNoOtherPartition() {
-        TopicPartition beside = east.create("pay-beside", Map.of(), 101);
-        east.write(beside, numbered("first", 1));
-        eventually().until(() -> west.describe(beside) != null && west.offset(beside, OffsetSpec.latest()) == 1);
+    void aBatchThatTakesTheLineLongerThanAnyTimeoutArrivesAndHoldsUpNoShadow() {
         sandbox.slow("east", "west", 1_000_000);
         try (var producer = east.producer(HUGE)) {
             Site.send(producer, LARGE, "one=" + "x".repeat(15_000_000));
@@ -135,9 +131,8 @@ class AwkwardTopicsIT {
         // The offset itself counts only with all that was acknowledged before it, so its shadow is looked at.
         long before = shadowedOffsets();
         commit(PAY, 7);
-        east.write(beside, numbered("beside", 1));
 
-        eventually().until(() -> shadowedOffsets() > before && west.offset(beside, OffsetSpec.latest()) == 2);
+        eventually().until(() -> shadowedOffsets() > before);
         assertThat(west.offset(LARGE, OffsetSpec.latest())).isZero();
         eventually().until(() -> west.offset(LARGE, OffsetSpec.latest()) == 1);
         eventually().until(() -> committed(PAY) == 7);
@@ -169,68 +164,13 @@ class AwkwardTopicsIT {
     }
 
     @Test
-    @Order(5)
-    void aNewLinkProtectsItsWholeTopicsAndSwitchesOverWithoutAFirstCopy() {
-        TopicPartition small = east.create("new-small", Map.of(), 101);
-        TopicPartition large = east.create("new.large", Map.of(), 101);
-        east.write(small, numbered("a", 10));
-        TopicPartition credits = east.create("tx-credits", Map.of(), 101);
-        TopicPartition debits = east.create("tx-debits", Map.of(), 101);
-        try (var producer = east.producer(Map.of("transactional.id", "opener"))) {
-            producer.initTransactions();
-            producer.beginTransaction();
-            Site.send(producer, debits, "first=1");
-            Site.send(producer, credits, "first=1");
-            producer.commitTransaction();
-        }
-        fill(large, 60_000);
-        fill(credits, 60_000);
-        sandbox.createLink("tx", "east", "--topics", "tx-.*", "--groups", "", "--throttle", "300KB");
-        sandbox.createLink("new", "east", "--topics", "new.*", "--groups", "", "--throttle", "300KB");
-        awaitPromotable(west, "new");
-        assertThat(sandbox.run("west", "check", "--link=new").stdout()).contains("first-copy");
-
-        west.twinlog("switchover", "--link=new", "--leave-first-copies");
-
-        west.write(small, List.of("after=1"));
-        assertThat(west.read(small)).hasSize(11);
-        east.write(large, List.of("after=1"));
-        assertThatThrownBy(() -> west.write(large, List.of("second=writer"))).hasMessageContaining("not the writer");
-
-        String rest = west.twinlog("link", "list").findValuesAsText("name").stream()
-                .filter(name -> name.startsWith("new-rest-"))
-                .findFirst()
-                .orElseThrow();
-        east.twinlog("link", "alter", "--link", rest, "--throttle=0");
-        awaitPromotable(west, rest);
-        west.twinlog("switchover", "--link", rest);
-        assertThat(west.read(large)).hasSize(60_001).endsWith("after=1");
-        assertThat(west.twinlog("status", "--link=tx").path("promotable").asBoolean())
-                .as("a transaction may span the whole topic and the unfinished one")
-                .isFalse();
-        east.twinlog("link", "delete", "--link=tx");
-        for (String link : List.of("new", rest)) {
-            awaitPromotable(east, link);
-            west.twinlog("link", "delete", "--link", link);
-        }
-    }
-
-    private static void awaitPromotable(Site site, String link) {
-        eventually()
-                .until(() -> site.twinlog("status", "--link", link)
-                        .path("promotable")
-                        .asBoolean());
-    }
-
-    @Test
     @Order(6)
-    void quietPartitionsNeedNoConnectionOfTheirOwnAndStillFollow() {
+    void quietPartitionsGetAConnectionOfTheirOwnAndStillFollow() {
         long before = connections();
         east.admin(admin -> admin.createTopics(List.of(new NewTopic("pay-quiet", 120, (short) 1)))
                 .all());
         TopicPartition quiet = new TopicPartition("pay-quiet", 77);
-        eventually().until(() -> west.describe(quiet) != null);
-        eventually().during(Duration.ofSeconds(12)).until(() -> connections() <= before);
+        eventually().until(() -> connections() > before);
 
         east.write(quiet, numbered("stray", 1));
         eventually().untilAsserted(() -> assertThat(west.read(quiet)).hasSize(1));
@@ -244,8 +184,7 @@ class AwkwardTopicsIT {
         fill(east.create("slow", Map.of(), 101), 30_000);
         east.twinlog("link", "alter", "--topics", "pay.*|slow", "--throttle", "300KB");
         eventually().until(() -> sandbox.run("west", "check").stdout().contains("first-copy"));
-        assertThatThrownBy(() -> west.twinlog("switchover"))
-                .hasMessageContainingAll("first copy", "--leave-first-copies");
+        assertThatThrownBy(() -> west.twinlog("switchover")).hasMessageContainingAll("first copy", "--exclude-topics");
 
         east.twinlog("link", "alter", "--exclude-topics", "slow", "--drop-in-use");
         west.twinlog("switchover");

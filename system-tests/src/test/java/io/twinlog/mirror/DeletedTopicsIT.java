@@ -14,20 +14,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -155,28 +152,6 @@ class DeletedTopicsIT {
         assertThat(west.setting("orders", "retention.ms").value()).isEqualTo("604800000");
         assertThat(east.setting("orders", "retention.ms").source())
                 .isNotEqualTo(ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG);
-    }
-
-    @Test
-    @Order(5)
-    void theNewWritersTopicsFollowItsDefaultOnceThatIsChanged() {
-        String month = String.valueOf(Duration.ofDays(30).toMillis());
-        TopicPartition own = west.create("chosen-week", Map.of("retention.ms", "604800000"), 201, 202, 203);
-        var raise = new AlterConfigOp(new ConfigEntry("log.retention.ms", month), AlterConfigOp.OpType.SET);
-
-        west.admin(admin -> admin.incrementalAlterConfigs(
-                        Map.of(new ConfigResource(ConfigResource.Type.BROKER, ""), List.of(raise)))
-                .all());
-
-        for (Site site : List.of(west, east)) {
-            eventually()
-                    .until(() -> site.setting("orders", "retention.ms").value().equals(month));
-            eventually()
-                    .until(() ->
-                            site.setting(own.topic(), "retention.ms").value().equals("604800000"));
-        }
-        assertThat(west.setting("orders", "retention.ms").source())
-                .isEqualTo(ConfigEntry.ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG);
     }
 
     @Test

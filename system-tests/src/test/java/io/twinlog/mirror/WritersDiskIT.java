@@ -71,7 +71,6 @@ class WritersDiskIT {
     @Order(2)
     void aColdBackupsEpochsMeanOtherRecordsAndTheOperatorLetsThoseStand() {
         TopicPartition reused = mirrored("reused", numbered("base", 10));
-        TopicPartition erased = mirrored("erased", numbered("base", 10));
         TopicPartition untouched = mirrored("untouched", numbered("base", 10));
         assertThat(sandbox.run(Sandbox.EAST, "link", "accept-restore").exitCode())
                 .isOne();
@@ -79,20 +78,14 @@ class WritersDiskIT {
         sandbox.backup(Sandbox.EAST);
         sandbox.start(Sandbox.EAST);
         east.write(reused, numbered("before", 20));
-        east.write(erased, numbered("before", 20));
         awaitEqual(reused);
-        awaitEqual(erased);
         sandbox.awaitPromotable(Sandbox.WEST);
 
         restoreUnseen();
         east.write(reused, numbered("after", 30));
-        // Nothing is left to show that these differ.
-        east.write(erased, numbered("after", 30));
-        east.deleteBefore(erased, 35);
         sandbox.heal(Sandbox.EAST);
 
         awaitHeld(reused);
-        awaitHeld(erased);
         assertThat(west.replica(reused, 201).records()).endsWith(array(numbered("before", 20)));
         east.write(untouched, numbered("more", 3));
         awaitEqual(untouched);
@@ -103,7 +96,6 @@ class WritersDiskIT {
         east.write(reused, numbered("accepted", 1));
         awaitEqual(reused);
         assertThat(west.quarantined(reused)).containsExactly("10-30");
-        eventually().untilAsserted(() -> assertThat(west.quarantined(erased)).containsExactly("0-30"));
         eventually().until(() -> sandbox.run(Sandbox.WEST, "check").exitCode() == 0);
     }
 

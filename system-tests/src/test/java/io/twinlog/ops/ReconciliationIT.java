@@ -7,11 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.client.ClusterClient;
-import io.twinlog.client.Connections;
-import io.twinlog.client.Dialer;
-import io.twinlog.core.call.Quarantined;
-import io.twinlog.core.report.HistoryLimits;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -25,7 +20,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,7 +50,6 @@ class ReconciliationIT {
     @BeforeAll
     static void loseRecords(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         sandbox = Sandbox.up(dir, new SandboxOptions().heap("1g"));
-        sandbox.twinlog(EAST, "link", "alter", "--name=london", "--peer-name=dublin");
         east = new Applications(sandbox, sandbox.east().direct());
         west = new Applications(sandbox, sandbox.west().direct());
         Stream.of("debits", "credits", "bulk", "saved", "unsynced", "results")
@@ -150,7 +143,7 @@ class ReconciliationIT {
         assertRefused(sandbox.run(WEST, "quarantine", "export"), "not known yet");
         CommandRun alone = sandbox.run(WEST, "lost");
         assertThat(alone.exitCode()).isOne();
-        assertThat(alone.json().path("unknown").toString()).contains("london, does not answer");
+        assertThat(alone.json().path("unknown").toString()).contains("does not answer");
 
         sandbox.start(EAST);
         await().atMost(LIMIT).untilAsserted(() -> {
@@ -202,10 +195,6 @@ class ReconciliationIT {
                 .map(one -> one.path("transactional_id").asText() + " " + one.path("transactions") + " "
                         + one.path("records"))
                 .containsExactly("crossed 1 2", "halved 1 1", "stale 1 2", "torn 1 2", "unmarked 1 2");
-        assertThat(List.of(
-                        lost.path("old_writer").asText(),
-                        lost.path("new_writer").asText()))
-                .containsExactly("london", "dublin");
         assertThat(lost.path("groups")).hasToString("{\"auditor\":2}");
         JsonNode window = lost.path("window");
         assertThat(window.path("kept_until_ms").asLong()).isBetween(cutAtMs - LIMIT.toMillis(), cutAtMs);
@@ -305,38 +294,6 @@ class ReconciliationIT {
                 .anyMatch(summary -> summary.endsWith("replayed 8 records."))
                 .anyMatch(summary -> summary.contains("began a replay that has not ended"))
                 .anyMatch(summary -> summary.endsWith("purged quarantined records, in 1 partition."));
-    }
-
-    @Test
-    @Order(9)
-    void theHistoryDropsTheOldestOfAKindAndKeepsWhatExplainsALoss() {
-        int generation = sandbox.twinlog(EAST, "status").path("generation").asInt();
-        try (Connections connections = new Connections(Dialer.of(Map::of))) {
-            var cluster = new ClusterClient(
-                    connections, List.of(sandbox.east().direct().split(",")), null);
-            for (int run = 1; run <= HistoryLimits.OTHERS; run++) {
-                cluster.call(
-                        new Quarantined.NoteReplayRun(UUID.randomUUID(), Sandbox.LINK, generation, 1_000_000, true),
-                        LIMIT);
-            }
-        }
-        assertThat(replays()).hasSizeGreaterThan(HistoryLimits.OTHERS);
-
-        sandbox.stop("east/101");
-        sandbox.start("east/101");
-
-        await().atMost(LIMIT)
-                .ignoreExceptions()
-                .untilAsserted(() -> assertThat(replays())
-                        .hasSize(HistoryLimits.OTHERS)
-                        .noneMatch(summary -> summary.endsWith("replayed 8 records.")));
-        assertThat(sandbox.run(WEST, "lost").json().path("transactions")).isNotEmpty();
-    }
-
-    private static List<String> replays() {
-        return sandbox.twinlog(EAST, "history").findValuesAsText("summary").stream()
-                .filter(summary -> summary.contains("replay"))
-                .toList();
     }
 
     private static void interruptReplay(Consumer<Process> signal) throws Exception {

@@ -2,6 +2,8 @@ package io.twinlog.agent.broker;
 
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
+import io.twinlog.agent.controller.AgentFeature;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
@@ -26,11 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Twinlog inside one broker: what its components share. */
-public final class Broker implements LocalBroker {
+public final class Broker implements LocalCluster {
     private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
     private static final long APPLY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    static volatile @Nullable Broker running;
 
     private final BrokerServer server;
     private final Threads threads = new Threads();
@@ -44,7 +44,7 @@ public final class Broker implements LocalBroker {
     private volatile LinkView view = LinkView.EMPTY;
     private volatile LinkView applied = LinkView.EMPTY;
 
-    public Broker(BrokerServer server, MetadataImage first) {
+    Broker(BrokerServer server, MetadataImage first) {
         this.server = server;
         view = new LinkView(first, null);
         calls = new CallServer(server.clusterId(), threads.workers());
@@ -55,24 +55,25 @@ public final class Broker implements LocalBroker {
 
     /** The running broker, for hooks; null on a controller, and before the broker loads its logs. */
     public static @Nullable Broker running() {
-        return running;
+        return BrokerHooks.broker;
     }
 
-    /** Makes this the running broker. */
-    public void start(List<Component> parts) {
-        components = parts;
+    void assemble() {
+        components = Components.of(this);
         components.forEach(component -> services.putIfAbsent(component.getClass(), component));
-        running = this;
+    }
+
+    void start() {
         network.start();
         components.forEach(Component::start);
     }
 
-    public void beforeMetadata(MetadataImage image) {
+    void beforeMetadata(MetadataImage image) {
         view = new LinkView(image, view);
         components.forEach(component -> component.beforeMetadata(applied, view));
     }
 
-    public void afterMetadata(MetadataDelta delta) {
+    void afterMetadata(MetadataDelta delta) {
         for (Component component : components) {
             try {
                 component.afterMetadata(applied, view, delta);
@@ -86,18 +87,18 @@ public final class Broker implements LocalBroker {
         }
     }
 
-    public void stop() {
+    void stop() {
         components.forEach(Component::stop);
         threads.close();
         network.close();
     }
 
-    @Override
+    /** The latest view. Kafka may still be applying its leaders. */
     public LinkView view() {
         return view;
     }
 
-    @Override
+    /** Waits until Kafka has applied this state of a link, and fails if the link has moved on. */
     public Link awaitLink(LinkVersion wanted) throws InterruptedException {
         long deadline = System.nanoTime() + APPLY_WAIT_NANOS;
         synchronized (applying) {
@@ -129,7 +130,10 @@ public final class Broker implements LocalBroker {
         return type.cast(Objects.requireNonNull(services.get(type), type::getName));
     }
 
-    @Override
+    /**
+     * Whether a view is of this run of the broker. After a restart it replays views in which its last run led, and anything
+     * that it wrote then would reuse an epoch, on a log that may have lost its tail.
+     */
     public boolean isCurrent(LinkView view) {
         var registration = view.image().cluster().broker(brokerId());
         return registration != null
@@ -142,7 +146,6 @@ public final class Broker implements LocalBroker {
                 image.cluster().controllers().values(), server.raftManager().client());
     }
 
-    @Override
     public BrokerServer server() {
         return server;
     }

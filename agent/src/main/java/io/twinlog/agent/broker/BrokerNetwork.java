@@ -20,7 +20,6 @@ import io.twinlog.core.call.Reply;
 import io.twinlog.core.flip.PeerRoutes;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -205,11 +204,6 @@ public final class BrokerNetwork implements Network, AutoCloseable {
     /** Finds a live broker of the other cluster. */
     public ClusterClient peer(Address.Peer peer) {
         return peerBrokers.client(peer);
-    }
-
-    /** The other cluster's brokers by ID, as of some seconds ago. */
-    public Map<Integer, Endpoint> peerBrokers(Address.Peer peer) {
-        return peerBrokers.listed(peer);
     }
 
     /** For Kafka's own requests, and calls with {@link Carrier}, to a chosen broker of the other cluster. */

@@ -12,9 +12,6 @@ public interface Coverage {
     /** Whether a batch lies below the point. A shadow's partition is named with {@code Shadow.pointId()}. */
     boolean covers(Link link, PartitionId partition, long offset, int leaderEpoch);
 
-    /** Whether the point has a mark of a partition, which it lacks during the first copy. */
-    boolean hasJoined(Link link, PartitionId partition);
-
     /**
      * Whether a producer's commit at this place in a shadow survives. The point may have moved past it for other
      * producers, while it waits for a partition that is stuck or slow.

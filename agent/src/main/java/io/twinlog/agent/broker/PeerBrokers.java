@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
@@ -35,7 +34,6 @@ final class PeerBrokers {
     private final Broker broker;
     private final Connections connections;
     private final Map<Address.Peer, ClusterClient> clients = new ConcurrentHashMap<>();
-    private final Map<Address.Peer, Map<Integer, Endpoint>> listed = new ConcurrentHashMap<>();
     private final Map<String, Long> dueNanos = new HashMap<>();
 
     /** @param bootstrap what they were learned through; other addresses may be another listener's */
@@ -65,11 +63,6 @@ final class PeerBrokers {
         return client;
     }
 
-    /** By ID, as they were last listed; fenced ones too. */
-    Map<Integer, Endpoint> listed(Address.Peer peer) {
-        return listed.getOrDefault(peer, Map.of());
-    }
-
     /** For one thread, which may block. */
     void learnWhatIsDue() {
         for (Link link : broker.links()) {
@@ -97,10 +90,6 @@ final class PeerBrokers {
                 .sorted(Comparator.comparing(Endpoint::toString))
                 .toList();
         client.knowBrokers(brokers);
-        listed.put(
-                peer,
-                cluster.brokers().stream()
-                        .collect(Collectors.toMap(one -> one.brokerId(), one -> new Endpoint(one.host(), one.port()))));
         Stored learned = new Stored(
                 peer.bootstrap(), brokers.stream().map(Endpoint::toString).toList());
         if (broker.isDriver() && !stored(link).equals(Optional.of(learned))) {

@@ -23,8 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Requests {
     private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
-    private static final CompletableFuture<?> NOW = CompletableFuture.completedFuture(null);
-    private static final Hold NO_HOLD = (request, response) -> NOW;
 
     private final KafkaApis apis;
     private final CallServer calls;
@@ -32,7 +30,6 @@ public final class Requests {
     private final Map<ApiKeys, List<After>> after = new EnumMap<>(ApiKeys.class);
     private final Map<ApiKeys, Hold> holds = new EnumMap<>(ApiKeys.class);
     private final Set<Request> released = ConcurrentHashMap.newKeySet();
-    private Hold last = NO_HOLD;
 
     @FunctionalInterface
     public interface Before {
@@ -76,11 +73,6 @@ public final class Requests {
         holds.put(api, hold);
     }
 
-    /** Only while components are being made, and once. It follows any other hold, for every request type. */
-    public void holdLast(Hold hold) {
-        last = hold;
-    }
-
     public void respond(Request request, AbstractResponse response) {
         apis.requestChannel().sendResponse(request, response);
     }
@@ -103,7 +95,7 @@ public final class Requests {
         apis.requestChannel().sendRequest(request);
     }
 
-    public boolean intercept(Request request) {
+    boolean intercept(Request request) {
         try {
             if (calls.intercept(request, apis.requestChannel(), apis.authHelper())) {
                 return true;
@@ -121,26 +113,19 @@ public final class Requests {
     }
 
     /** True if the response will be sent later, when it passes here again. */
-    public boolean defer(RequestChannel channel, Request request, AbstractResponse response) {
-        if (channel != apis.requestChannel() || released.remove(request)) {
+    boolean defer(RequestChannel channel, Request request, AbstractResponse response) {
+        Hold hold = holds.get(request.header().apiKey());
+        if (hold == null || channel != apis.requestChannel() || released.remove(request)) {
             return false;
         }
-        CompletableFuture<?> held =
-                holds.getOrDefault(request.header().apiKey(), NO_HOLD).until(request, response);
-        CompletableFuture<?> due = held.isDone()
-                ? last.until(request, response)
-                : held.handle((done, failure) -> request).thenCompose(ended -> last.until(request, response));
-        if (due.isDone()) {
-            return false;
-        }
-        due.whenComplete((done, failure) -> {
+        hold.until(request, response).whenComplete((done, failure) -> {
             released.add(request);
             respond(request, response);
         });
         return true;
     }
 
-    public AbstractResponse rewrite(RequestChannel channel, Request request, AbstractResponse original) {
+    AbstractResponse rewrite(RequestChannel channel, Request request, AbstractResponse original) {
         List<After> interceptors = after.get(request.header().apiKey());
         if (interceptors == null || channel != apis.requestChannel() || Carrier.payload(original.data()) != null) {
             return original;

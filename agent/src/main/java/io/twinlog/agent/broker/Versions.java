@@ -1,6 +1,7 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;
@@ -20,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.image.ClusterImage;
 
 /** Learns which protocol the other cluster and the witness speak, and raises this cluster's after an upgrade. */
-public final class Versions implements Component {
+final class Versions implements Component {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -28,7 +29,7 @@ public final class Versions implements Component {
     private final Map<Address, Integer> heard = new ConcurrentHashMap<>();
     private final Set<Address> asking = ConcurrentHashMap.newKeySet();
 
-    public Versions(Broker broker) {
+    Versions(Broker broker) {
         this.broker = broker;
         broker.calls()
                 .serve(
@@ -40,11 +41,6 @@ public final class Versions implements Component {
 
     @Override
     public void start() {
-        LinkView view = broker.view();
-        if (view.protocol() == ProtocolVersion.FIRST) {
-            AgentFeature.checkNoneIsFirst(
-                    broker.brokerId(), view.image().cluster().brokers().values(), broker.controllers(view.image()));
-        }
         broker.threads().repeat("versions", PAUSE, this::refresh);
     }
 
@@ -111,18 +107,7 @@ public final class Versions implements Component {
         if (isEarlier(witness(link))) {
             earlier.add("the witness");
         }
-        if (heardFrom(Address.peer(link.spec())) == ProtocolVersion.FIRST
-                || heardFrom(witness(link)) == ProtocolVersion.FIRST) {
-            String where = heardFrom(witness(link)) == ProtocolVersion.FIRST
-                    ? "the witness"
-                    : "cluster " + link.spec().peerClusterId();
-            report.problems()
-                    .add(new Problem(
-                            "release-too-old",
-                            true,
-                            "Release 0.1.0 runs on " + where + ", and this release cannot flip with it.",
-                            ProtocolVersion.UPGRADE_FIRST));
-        } else if (!earlier.isEmpty()) {
+        if (!earlier.isEmpty()) {
             report.problems()
                     .add(new Problem(
                             "upgrade-unfinished",

@@ -165,7 +165,7 @@ public final class CallServer {
     private CompletableFuture<Reply> run(Envelope envelope, Caller caller) {
         try {
             if (envelope.clusterId() != null && !envelope.clusterId().equals(clusterId)) {
-                throw new Refusal("Cluster " + clusterId + Reply.WRONG_CLUSTER + envelope.clusterId()
+                throw new Refusal("Cluster " + clusterId + " answers at the address of cluster " + envelope.clusterId()
                         + "; correct the address with 'link alter', or if it replaces a lost region, run 'link "
                         + "replace-standby' on the writer.");
             }

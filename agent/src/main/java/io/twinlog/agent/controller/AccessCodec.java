@@ -47,13 +47,8 @@ public final class AccessCodec {
 
     /** All that a cluster has, linked or not. */
     public static List<AccessEntry> entries(MetadataImage image) {
-        List<AccessEntry> entries = besideAcls(image);
-        image.acls().acls().values().forEach(acl -> entries.add(of(acl)));
-        return entries;
-    }
-
-    public static List<AccessEntry> besideAcls(MetadataImage image) {
         List<AccessEntry> entries = new ArrayList<>();
+        image.acls().acls().values().forEach(acl -> entries.add(of(acl)));
         image.clientQuotas()
                 .entities()
                 .forEach((entity, quotas) ->
@@ -121,7 +116,7 @@ public final class AccessCodec {
                 false);
     }
 
-    public static AccessEntry of(StandardAcl acl) {
+    private static AccessEntry of(StandardAcl acl) {
         return new AccessEntry(
                 AccessEntry.Kind.ACL,
                 List.of(

@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.agent.broker.AgentFeature;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

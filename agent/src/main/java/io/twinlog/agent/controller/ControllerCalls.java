@@ -20,11 +20,6 @@ public interface ControllerCalls {
     /** On the standby: deletes copies, by topic ID. */
     record DropTopics(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
 
-    /** On a writer with a lease: removes settings of linked topics, where they still have these values. */
-    record RemoveSettings(LinkVersion link, List<Setting> settings) implements Call<Applied> {}
-
-    record Setting(String topic, String name, String value) {}
-
     /** @param to one of the successors of {@code from} */
     record Rename(UUID from, UUID to, String name, Map<String, String> settings) {}
 

@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Threads;
@@ -58,7 +57,6 @@ final class ControllerNode {
         serveWrite(ControllerCalls.CreateOwnTopic.class, topics::createOwn);
         serveWrite(ControllerCalls.ElectPreferred.class, leaders::electPreferred);
         serveWrite(ControllerCalls.DropTopics.class, topics::drop);
-        serveWrite(ControllerCalls.RemoveSettings.class, (call, batch) -> topics.unset(call, leases, batch));
         RenamedTopics renamed = new RenamedTopics(log, topics);
         serveWrite(ControllerCalls.SetTopicsAside.class, renamed::setAside);
         serveWrite(ControllerCalls.RestoreKept.class, renamed::restore);

@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -102,13 +101,12 @@ final class LinkStore {
         Link next = commit.next();
         if (next != null) {
             checkSuccessor(commit, current, next);
-            AgentFeature.require(log.quorum(), batch::add);
+            AgentFeature.require(log.quorum(), batch);
         } else if (current != null) {
             deleted.add(current);
-            serving.deleted(current, batch);
             dropShadows(current.spec(), batch);
             if (links.size() == 1) {
-                AgentFeature.release(batch::add);
+                AgentFeature.release(batch);
             }
         }
         write(StateCodec.changes(log.quorum().settings(LinkView.STATE), commit), batch);

@@ -5,7 +5,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
-import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.sync.TopicSettings;
 import io.twinlog.core.sync.TopicSpec;
@@ -154,25 +153,6 @@ final class MirrorTopics {
                 .forEach(key -> changes.put(key, Map.entry(AlterConfigOp.OpType.DELETE, "")));
         topic.settings().forEach((key, value) -> changes.put(key, Map.entry(AlterConfigOp.OpType.SET, value)));
         return policies.without(() -> quorum.planSettings(resource, changes));
-    }
-
-    Map<String, String> unset(ControllerCalls.RemoveSettings call, PassedLeases leases, Batch batch) {
-        Link link = log.linkAt(call.link());
-        if (!leases.holds(link)) {
-            throw new NoAnswer("this cluster has no lease for link " + link.name());
-        }
-        for (ControllerCalls.Setting setting : call.settings()) {
-            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, setting.topic());
-            if (link.spec().coversTopic(setting.topic())
-                    && setting.value().equals(quorum.settings(topic).get(setting.name()))) {
-                batch.add(new ConfigRecord()
-                        .setResourceType(topic.type().id())
-                        .setResourceName(topic.name())
-                        .setName(setting.name())
-                        .setValue(null));
-            }
-        }
-        return Map.of();
     }
 
     Map<String, String> drop(ControllerCalls.DropTopics call, Batch batch) {

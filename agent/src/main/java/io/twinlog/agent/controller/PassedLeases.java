@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
@@ -88,8 +87,8 @@ public final class PassedLeases {
                 what + noLease(link));
     }
 
-    /** How that refusal ends. Brokers of releases before 0.4.0 know it by these words. */
-    private static String noLease(Link link) {
+    /** How that refusal ends. Brokers know it by these words. */
+    public static String noLease(Link link) {
         return " now: this cluster has no lease for link " + link.name()
                 + ", so the other may have taken over; see 'twinlog status'.";
     }

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.metadata.DelegationTokenRecord;
 import org.apache.kafka.controller.TwinlogPermissions;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,6 @@ final class PermissionGuard {
     /** Any exception but an {@link ApiException} would make the controller resign. */
     List<ApiMessageAndVersion> review(List<ApiMessageAndVersion> records) {
         try {
-            records.forEach(this::checkToken);
             return records.stream().anyMatch(record -> changeIn(record) != null)
                             && leases.inForce()
                             && !log.links().isEmpty()
@@ -53,20 +51,6 @@ final class PermissionGuard {
         } catch (RuntimeException e) {
             LOG.error("Cannot tell whether a permission is linked, so the change is refused", e);
             throw new PolicyViolationException("Twinlog cannot read its links: " + Futures.message(e));
-        }
-    }
-
-    /** A token never crosses, but it is a login. Withdrawing one writes another kind of record. */
-    private void checkToken(ApiMessageAndVersion record) {
-        if (record.message() instanceof DelegationTokenRecord token && leases.inForce()) {
-            Set<String> staying =
-                    AccessCodec.staying(kafka.nodeSettings(), kafka.acls().values());
-            List<Link> covering = log.links().stream()
-                    .filter(link -> new AccessScope(link.spec(), staying).coversPrincipal(token.owner()))
-                    .toList();
-            if (!covering.isEmpty()) {
-                requireLease("Cannot issue or renew a delegation token of " + token.owner(), covering, "");
-            }
         }
     }
 
@@ -121,22 +105,16 @@ final class PermissionGuard {
     private void requireLease(Permission change, List<Link> covering) {
         boolean setOnBoth =
                 change.kind() == AccessEntry.Kind.SCRAM && covering.stream().allMatch(leases::inTheClear);
-        if (!setOnBoth) {
-            requireLease(
-                    "Cannot " + (change.exists() ? "set " : "remove ") + change, covering, " It then crosses over.");
-        }
-    }
-
-    private void requireLease(String what, List<Link> covering, String onTheWriter) {
-        if (covering.stream().anyMatch(leases::holds)) {
+        if (setOnBoth || covering.stream().anyMatch(leases::holds)) {
             return;
         }
+        String what = "Cannot " + (change.exists() ? "set " : "remove ") + change;
         throw covering.stream()
                 .filter(link -> link.phase().takesWrites())
                 .findFirst()
                 .map(link -> leases.refusal(link, what).exception())
                 .orElseGet(() -> new PolicyViolationException(what + TopicGuard.notWriter(covering.get(0))
-                        + onTheWriter + " For a principal of this cluster alone, use"
+                        + " It then crosses over. For a principal of this cluster alone, use"
                         + " 'twinlog link alter --exclude-principals'."));
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.agent.controller;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.store.Json;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
@@ -23,12 +24,26 @@ public final class PermissionNotes {
     /** A record's string holds 32,767 bytes, and a character takes up to three. */
     private static final int MAX_CHARS = 10_000;
 
-    private PermissionNotes() {}
+    private Map<String, Permission> decoded = Map.of();
 
     /** The notes as they are stored. The same map until one changes. */
     public static Map<String, String> stored(MetadataImage image) {
         ConfigurationImage notes = image.configs().resourceData().get(RESOURCE);
         return notes == null ? Map.of() : notes.data();
+    }
+
+    /** By fingerprint. Decodes only those that have changed since the last call. */
+    public synchronized Map<String, Permission> read(MetadataImage image) {
+        Map<String, Permission> byText = new HashMap<>();
+        Map<String, Permission> notes = new HashMap<>();
+        stored(image).forEach((fingerprint, text) -> {
+            Permission known = decoded.get(text);
+            Permission note = known != null ? known : Json.read(text, Permission.class);
+            byText.put(text, note);
+            notes.put(fingerprint, note);
+        });
+        decoded = byText;
+        return notes;
     }
 
     /** Every node reads these as it applies its metadata, so the others are not even decoded. */

@@ -100,10 +100,6 @@ public final class TopicGuard {
     Optional<ApiError> electUncleanly(String topic) {
         return check(() -> owner(topic).flatMap(link -> {
             boolean shadow = MetadataLog.isShadow(link.spec(), topic);
-            if (link.state().inOffice() && !shadow && link.spec().zeroLoss().selectsTopic(topic)) {
-                return refuse("The zero-loss topic " + topic + " never elects a leader uncleanly; start the brokers"
-                        + " that held its in-sync replicas, or fail over to the standby, which has its records.");
-            }
             if (leases.holds(link) && !shadow) {
                 return Optional.empty();
             }
@@ -156,8 +152,8 @@ public final class TopicGuard {
         return Optional.of(new ApiError(Errors.POLICY_VIOLATION, reason));
     }
 
-    /** How that refusal ends. Brokers of releases before 0.4.0 know it by these words. */
-    static String notWriter(Link link) {
+    /** How that refusal ends. Brokers know it by these words, also from a controller of an earlier release. */
+    public static String notWriter(Link link) {
         return " here: link " + link.name() + " covers it and this cluster is not the writer; do it on the writer.";
     }
 

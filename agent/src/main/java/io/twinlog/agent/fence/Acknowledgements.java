@@ -10,7 +10,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DeleteRecordsResponse;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
@@ -21,8 +20,7 @@ public final class Acknowledgements {
     private final Broker broker;
     private final Fence fence;
     private final Listeners listeners;
-    private final NotedProducers direct = NotedProducers.direct();
-    private final NotedProducers withoutAllAcks = NotedProducers.withoutAllAcks();
+    private final DirectProducers direct = new DirectProducers();
 
     Acknowledgements(Broker broker, Fence fence, Listeners listeners) {
         this.broker = broker;
@@ -34,7 +32,6 @@ public final class Acknowledgements {
         broker.requests().after(ApiKeys.PRODUCE, this::produced);
         broker.requests().after(ApiKeys.DELETE_RECORDS, this::deleted);
         broker.health().register(direct::report);
-        broker.health().register(withoutAllAcks::report);
     }
 
     public static String topicName(LinkView view, TopicProduceResponse topic) {
@@ -70,10 +67,6 @@ public final class Acknowledgements {
                     && topic.partitionResponses().stream()
                             .anyMatch(partition -> partition.errorCode() == Errors.NONE.code())) {
                 direct.saw(link, request.header().clientId());
-            }
-            if (((ProduceRequest) request.body()).acks() == 1
-                    && link.spec().zeroLoss().selectsTopic(topicName(view, topic))) {
-                withoutAllAcks.saw(link, request.header().clientId());
             }
         }
         return response;

@@ -17,7 +17,6 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * Makes consumers wait to check their position in a partition that is still to be cut, at a failover or a rejoin. One that passed the check on the
@@ -51,19 +50,18 @@ public final class UncutPartitions implements Component {
         return response;
     }
 
+    /** An old writer's log has lost its suffix once it has a record of the new writer, or the rejoin has ended. */
     private boolean mayHaveSuffix(LinkView view, String topic, int index) {
         Link link = view.linkOfTopic(topic);
+        Order order = link == null ? null : link.state().order();
+        if (link == null
+                || link.phase() != Phase.REJOINING
+                || order == null
+                || order.kind() != FlipReport.Kind.REJOIN) {
+            return false;
+        }
         var log = broker.server().replicaManager().localLog(new TopicPartition(topic, index));
-        return link != null && log.isDefined() && awaitsRejoin(link, log.get());
-    }
-
-    /** An old writer's log has lost its suffix once it has a record of the new writer, or the rejoin has ended. */
-    public static boolean awaitsRejoin(Link link, UnifiedLog log) {
-        Order order = link.state().order();
-        return link.phase() == Phase.REJOINING
-                && order != null
-                && order.kind() == FlipReport.Kind.REJOIN
-                && EpochBands.bandOf(log.latestEpoch().orElse(0)) < link.generation();
+        return log.isDefined() && EpochBands.bandOf(log.get().latestEpoch().orElse(0)) < link.generation();
     }
 
     private static boolean isUncut(LinkView view, String topic, int index) {

@@ -33,10 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** Answers for the other cluster, from the last view of it and under this cluster's copy of the client's ACLs. */
 final class Directions {
     private final KafkaApis apis;
-    private final String clusterId;
 
-    Directions(KafkaApis apis, String clusterId) {
-        this.clusterId = clusterId;
+    Directions(KafkaApis apis) {
         this.apis = apis;
     }
 
@@ -70,11 +68,8 @@ final class Directions {
         boolean mayCreate = asked.allowAutoTopicCreation()
                 && topics.stream().anyMatch(topic -> topic.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         if (!mayCreate) {
-            List<Node> own = apis.metadataCache().getAliveBrokerNodes(request.context().listenerName);
             BrokerLists.addSpares(
-                    request,
-                    response,
-                    new BrokerLists.Others(own, clusterId, link.spec().peerClusterId()));
+                    request, response, apis.metadataCache().getAliveBrokerNodes(request.context().listenerName));
         }
         return response;
     }

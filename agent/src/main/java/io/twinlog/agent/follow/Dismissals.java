@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -30,21 +29,15 @@ import org.apache.kafka.network.Request;
 
 /** Turns clients away in the manner that makes each of them look for the writer. */
 final class Dismissals {
-    private static final String FRANZ_GO = "kgo";
     private static final int MAX_CONNECTIONS = 100_000;
     private static final long SAME_VISIT_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final long TIME_TO_MOVE_NANOS = TimeUnit.SECONDS.toNanos(3);
-    /** Half a minute, since each is held for 3 s. */
-    private static final int MAX_OLD_ANSWERS = 10;
     /** The Java consumer repeats a refused Fetch with no pause. */
     private static final Duration FETCH_PAUSE = Duration.ofMillis(100);
 
     private final Requests requests;
     private final Loop loop;
     private final Recent<String, Long> refusedNanos = new Recent<>(MAX_CONNECTIONS);
-    private final Recent<String, Long> misledNanos = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Long> directedNanos = new Recent<>(MAX_CONNECTIONS);
-    private final Recent<String, Integer> oldAnswers = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Boolean> strangers = new Recent<>(MAX_CONNECTIONS);
 
     Dismissals(Requests requests, Loop loop) {
@@ -66,33 +59,6 @@ final class Dismissals {
     /** Notes that a connection's client is given other brokers to try, and returns whether it was just before. */
     boolean directedAgain(Request request) {
         return again(directedNanos, request);
-    }
-
-    /**
-     * Notes a request for the writer, and returns whether such have come on its connection for longer than a client needs to
-     * move. It then takes this broker for the writer's, as under a name that has both addresses.
-     */
-    boolean keepsComing(Request request, Kind kind) {
-        if (kind != Kind.LEADER && kind != Kind.COORDINATOR) {
-            return false;
-        }
-        String connection = request.context().connectionId;
-        long now = System.nanoTime();
-        Long last = refusedNanos.get(connection);
-        Long first = misledNanos.get(connection);
-        if (first == null || last == null || now - last >= SAME_VISIT_NANOS) {
-            misledNanos.put(connection, now);
-            return false;
-        }
-        return now - first > TIME_TO_MOVE_NANOS;
-    }
-
-    /** Counts an answer from an old view of the writer. A client that has only this socket must not depend on it for good. */
-    boolean mayStay(Request request) {
-        String connection = request.context().connectionId;
-        int count = Objects.requireNonNullElse(oldAnswers.get(connection), 0) + 1;
-        oldAnswers.put(connection, count);
-        return count <= MAX_OLD_ANSWERS;
     }
 
     private static boolean again(Recent<String, Long> visits, Request request) {
@@ -135,17 +101,8 @@ final class Dismissals {
         return request.header().apiKey() == ApiKeys.OFFSET_FETCH && !SequenceGaps.isJava(request.context());
     }
 
-    /**
-     * franz-go takes a connection that closes before its first answer for a missing login, and if it had asked for metadata
-     * fails the records that wait. Told of no brokers, it goes back to its bootstrap servers.
-     */
     void hangUp(Request request) {
-        if (request.header().apiKey() == ApiKeys.METADATA
-                && FRANZ_GO.equals(request.context().clientInformation.softwareName())) {
-            requests.fail(request, Errors.LEADER_NOT_AVAILABLE.exception());
-        } else {
-            requests.apis().requestChannel().closeConnection(request, Map.of());
-        }
+        requests.apis().requestChannel().closeConnection(request, Map.of());
     }
 
     /** The writer's brokers list everything, so the standby's add nothing. */

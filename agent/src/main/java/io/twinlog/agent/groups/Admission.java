@@ -17,8 +17,6 @@ public final class Admission {
     private final List<CoordinatorRecord> extra = new ArrayList<>();
     private final List<BooleanSupplier> conditions = new ArrayList<>();
 
-    private Errors refusal = Errors.NONE;
-
     Admission() {}
 
     void alsoWrite(CoordinatorRecord record) {
@@ -28,11 +26,6 @@ public final class Admission {
     /** The condition is checked once the write is replicated. */
     void acknowledgeOnlyIf(BooleanSupplier condition) {
         conditions.add(condition);
-    }
-
-    /** What is written is not what the client asked for, so it must not be told that it was. */
-    void answerWith(Errors error) {
-        refusal = error;
     }
 
     <T> CoordinatorResult<T, CoordinatorRecord> applyTo(CoordinatorResult<T, CoordinatorRecord> result) {
@@ -46,8 +39,6 @@ public final class Admission {
         replicated.thenRun(() -> {
             if (!conditionsHold()) {
                 refuse(result.response(), Errors.COORDINATOR_NOT_AVAILABLE.code());
-            } else if (refusal != Errors.NONE) {
-                refuse(result.response(), refusal.code());
             }
         });
         return new CoordinatorResult<>(

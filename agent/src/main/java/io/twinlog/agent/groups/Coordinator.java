@@ -62,12 +62,8 @@ final class Coordinator {
 
     /** Sees what is written, replicated or not. */
     <T> T read(Function<Shard, T> question) {
-        return Futures.await(ask(question));
-    }
-
-    <T> CompletableFuture<T> ask(Function<Shard, T> question) {
-        return CoordinatorInternals.runtime(broker)
-                .scheduleReadOperation("twinlog", partition, (loaded, committed) -> question.apply(shard(loaded)));
+        return Futures.await(CoordinatorInternals.runtime(broker)
+                .scheduleReadOperation("twinlog", partition, (loaded, committed) -> question.apply(shard(loaded))));
     }
 
     private Shard shard(GroupCoordinatorShard loaded) {

@@ -4,6 +4,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupLedger;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -28,7 +29,7 @@ final class Following {
     private final ShadowReader reader;
     private final int generation;
     private final Consumer<Link> beforeFirstCopy;
-    private final ExposedGroups exposed;
+    private final Unplaced unplaced;
     private boolean dismissed;
     private @Nullable Basis replacedOn;
     private volatile @Nullable LinkSpec replacedFor;
@@ -36,6 +37,7 @@ final class Following {
     private long wroteNanos;
     private volatile List<String> conflicts = List.of();
     private volatile @Nullable Long currentNanos;
+    private volatile Set<Long> openProducers = Set.of();
 
     /** When any part changes, changes alone no longer say how the local groups differ from the writer's. */
     private record Basis(GroupLedger<CoordinatorRecord> ledger, List<LinkSpec> links, boolean whole) {}
@@ -47,12 +49,16 @@ final class Following {
         this.beforeFirstCopy = beforeFirstCopy;
         this.coordinator = coordinator;
         this.reader = reader;
-        exposed = new ExposedGroups(coordinator);
+        unplaced = new Unplaced(coordinator);
         this.generation = generation;
     }
 
     void step(Link link) {
         boolean atEnd = reader.read(link, POLL);
+        openProducers = reader.ledger().openOffsets().stream()
+                .filter(offset -> link.spec().coversGroup(offset.group()))
+                .map(OpenOffset::producerId)
+                .collect(Collectors.toSet());
         if (reader.describes(generation)) {
             // Not before the new writer's mark: until it is promoted, it would mirror the dismissal.
             if (!dismissed) {
@@ -64,7 +70,7 @@ final class Following {
                 dismissed = coordinator.run(this::dismiss);
             }
             copy(link);
-            exposed.review(link.spec(), reader.ledger());
+            unplaced.review(link.spec(), reader.ledger());
             if (atEnd) {
                 currentNanos = System.nanoTime();
             }
@@ -74,6 +80,11 @@ final class Following {
     /** Whether all groups have been replaced by those of this generation's writer, under the link's present patterns. */
     boolean hasReplaced(Link link) {
         return link.generation() == generation && link.spec().equals(replacedFor);
+    }
+
+    /** Whether the writer was last seen to hold open offsets of the producer. */
+    boolean isOpen(long producerId) {
+        return openProducers.contains(producerId);
     }
 
     int generation() {
@@ -95,8 +106,8 @@ final class Following {
         return conflicts;
     }
 
-    ExposedGroups exposed() {
-        return exposed;
+    Set<String> unplaced() {
+        return unplaced.groups();
     }
 
     private boolean dismiss(Shard shard, List<CoordinatorRecord> records) {

@@ -36,11 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupGate {
     private final Broker broker;
     private final StaleCommits staleCommits;
-    private final Regrouping regrouping;
     private final DismissedThreads dismissedThreads = new DismissedThreads();
 
-    GroupGate(Broker broker, Regrouping regrouping) {
-        this.regrouping = regrouping;
+    GroupGate(Broker broker) {
         this.broker = broker;
         staleCommits = new StaleCommits(broker);
         broker.requests().after(ApiKeys.SYNC_GROUP, this::synced);
@@ -69,21 +67,9 @@ final class GroupGate {
         if (!shard.access().servesMembers()) {
             throw flipping(shard);
         }
-        if (shard.link().phase().writerSide() && !writes(shard.link())) {
-            // Clients that are told to find their coordinator again would come straight back.
-            throw new CoordinatorLoadInProgressException(mayNotWrite(shard.link()));
-        }
         Group group = shard.group(name);
         if (expected != null && (group == null || group.type() != expected)) {
             throw notCarriedOver();
-        }
-    }
-
-    /** It changes nothing that is stored, so a member outlasts a time without the lease. */
-    void classicHeartbeat(GroupCoordinatorShard coordinator, String name) {
-        Shard shard = shard(coordinator, name);
-        if (shard != null && !shard.access().servesMembers()) {
-            throw flipping(shard);
         }
     }
 
@@ -91,7 +77,7 @@ final class GroupGate {
         member(coordinator, name, null);
         Shard shard = shard(coordinator, name);
         if (shard != null) {
-            regrouping.joining(shard, name);
+            Regrouping.joining(shard, name);
         }
     }
 
@@ -161,7 +147,7 @@ final class GroupGate {
         requireWriter(shard, admission);
         Cuts cuts = shard.cuts();
         if (cuts != null) {
-            staleCommits.judge(shard, cuts, ((RequestContext) client).connectionId, request, admission);
+            staleCommits.judge(shard, cuts, ((RequestContext) client).connectionId, request);
         }
     }
 
@@ -193,7 +179,8 @@ final class GroupGate {
 
     /** A group that lost its members in a failover gets the whole retention from then, as one does that empties. */
     private boolean failedOverLately(Shard shard) {
-        GroupMark.Failover failover = shard.failover();
+        GroupMark mark = shard.mark();
+        GroupMark.Failover failover = mark == null ? null : mark.failover();
         return failover != null
                 && System.currentTimeMillis() - failover.wallMillis()
                         < broker.server().config().groupCoordinatorConfig().offsetsRetentionMs();
@@ -215,7 +202,7 @@ final class GroupGate {
             throw flipping(shard);
         }
         if (!writes(admitted)) {
-            throw new CoordinatorNotAvailableException(mayNotWrite(admitted));
+            throw new CoordinatorNotAvailableException("This broker may not write for link " + admitted.name() + ".");
         }
         admission.acknowledgeOnlyIf(() -> {
             Link now = broker.view().link(admitted.name());
@@ -242,10 +229,6 @@ final class GroupGate {
         LinkView view = broker.view();
         Link link = view.linkOfGroup(group);
         return link == null ? null : new Shard(coordinator, view, link);
-    }
-
-    private static String mayNotWrite(Link link) {
-        return "This broker may not write for link " + link.name() + ".";
     }
 
     private static ApiException flipping(Shard shard) {

@@ -13,8 +13,6 @@ import java.util.stream.Collectors;
 /** What a standby's broker tells status and check about a link's groups. */
 final class GroupHealth {
     private static final int MAX_NAMED = 10;
-    private static final String OWN_POSITIONS =
-            ", so they keep their buffers at a failover, and one that is paused or behind may skip records";
 
     private GroupHealth() {}
 
@@ -23,9 +21,7 @@ final class GroupHealth {
             return;
         }
         Set<String> live = new TreeSet<>();
-        Set<String> uncommitted = new TreeSet<>();
-        Set<String> assigning = new TreeSet<>();
-        Set<String> streaming = new TreeSet<>();
+        Set<String> unplaced = new TreeSet<>();
         Long oldestMs = 0L;
         String error = null;
         for (Keeper keeper : keepers) {
@@ -37,47 +33,30 @@ final class GroupHealth {
             error = error == null ? keeper.lastError() : error;
             if (following != null) {
                 live.addAll(following.conflicts());
-                uncommitted.addAll(following.exposed().uncommitted());
-                assigning.addAll(following.exposed().assigning());
-                streaming.addAll(following.exposed().streaming());
+                unplaced.addAll(following.unplaced());
             }
         }
         report.syncs().add(new SyncHealth(SyncHealth.GROUP_OFFSETS, oldestMs, error));
         report.figures().put("groups_live_on_standby", (long) live.size());
-        add(
-                report,
-                live,
-                "group_live_on_standby",
-                true,
-                "These groups have members on the standby, so the writer's offsets are not copied to them",
-                "Give the standby's consumers a group ID of their own, or exclude these groups from the link.");
-        add(
-                report,
-                uncommitted,
-                "group_without_offset",
-                false,
-                "The members of these groups have never committed" + OWN_POSITIONS,
-                "Commit their offsets, as enable.auto.commit=true does.");
-        add(
-                report,
-                assigning,
-                "group_without_members",
-                false,
-                "The consumers of these groups use assign()" + OWN_POSITIONS,
-                "Use subscribe(). Or else unassign a Java consumer's partitions instead of pausing them, and give librdkafka auto.offset.reset=error and seek to the cut at that error.");
-        add(
-                report,
-                streaming,
-                "group_streams_protocol",
-                false,
-                "These exactly-once applications use group.protocol=streams, whose client can lose a thread at a failover",
-                "Have their uncaught exception handler answer REPLACE_THREAD, or use group.protocol=classic.");
-    }
-
-    private static void add(
-            Health.Report report, Set<String> groups, String code, boolean blocks, String text, String remedy) {
-        if (!groups.isEmpty()) {
-            report.problems().add(new Problem(code, blocks, text + ": " + named(groups) + ".", remedy));
+        if (!live.isEmpty()) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "group_live_on_standby",
+                                    true,
+                                    "These groups have members on the standby, so the writer's offsets are not copied to them: "
+                                            + named(live) + ".",
+                                    "Give the standby's consumers a group ID of their own, or exclude these groups from the link."));
+        }
+        if (!unplaced.isEmpty()) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "group_without_offset",
+                                    false,
+                                    "Members of these groups hold partitions in which they have never committed, so with auto.offset.reset=latest they may skip records there at a failover: "
+                                            + named(unplaced) + ".",
+                                    "Commit each partition's position once it is assigned, or set auto.offset.reset=earliest."));
         }
     }
 

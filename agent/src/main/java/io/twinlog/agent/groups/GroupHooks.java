@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
@@ -34,7 +36,7 @@ public final class GroupHooks {
         } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
             gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0);
         } else if (request instanceof HeartbeatRequestData heartbeat) {
-            gate().classicHeartbeat(shard, heartbeat.groupId());
+            gate().member(shard, heartbeat.groupId(), null);
         } else if (request instanceof JoinGroupRequestData join) {
             gate().join(shard, join.groupId());
         } else if (request instanceof SyncGroupRequestData sync) {
@@ -77,9 +79,11 @@ public final class GroupHooks {
         return new CoordinatorResult<>(gate().mayExpire(shard, result.records()), result.isAtomic());
     }
 
-    /** Null if Kafka may write the marker. */
-    public static @Nullable CompletableFuture<Void> marker(EarlyMarkers.Marker marker) {
-        return groups().intercept(marker);
+    /** Null if Kafka may write the marker. Its sender repeats a refused one. */
+    public static @Nullable CompletableFuture<Void> refuseMarker(TopicPartition partition, long producerId) {
+        return groups().mayAwaitOffsets(partition.partition(), producerId)
+                ? CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
+                : null;
     }
 
     private static GroupGate gate() {

@@ -8,7 +8,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.call.Steps.AbortOffsets;
 import io.twinlog.core.call.Steps.Coordinated;
 import io.twinlog.core.call.Steps.FlushCommits;
 import io.twinlog.core.call.Steps.ReconcileGroups;
@@ -36,23 +35,18 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.TopicImage;
-import org.jspecify.annotations.Nullable;
 
 /** Consumer groups in one broker: a {@link Keeper} for each link and coordinator, and the steps that the driver asks for. */
 public final class Groups implements Component {
     private static final long STEP_WAIT_MILLIS = 3000;
     private static final long SHARE_WAIT_MILLIS = 1000;
     private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
-    private static final Duration RESET_PAUSE = Duration.ofSeconds(1);
     private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
     private static final long RECONCILE_POLL_MILLIS = 10;
 
     private final Broker broker;
     private final GroupGate gate;
     private final ShareGroups shareGroups;
-    private final Resets resets;
-    private final Regrouping regrouping = new Regrouping();
-    private final EarlyMarkers earlyMarkers;
     private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
 
     private record Key(UUID link, int index) {}
@@ -61,16 +55,10 @@ public final class Groups implements Component {
         this.broker = broker;
         Objects.requireNonNull(CoordinatorInternals.runtime(broker));
         Sessions.check();
-        gate = new GroupGate(broker, regrouping);
+        gate = new GroupGate(broker);
         shareGroups = new ShareGroups(broker);
-        earlyMarkers = new EarlyMarkers(broker);
-        resets = new Resets(broker);
-        new Starts(broker, this::coordinatorOf);
         LostReads.serve(broker);
-        new ConnectLeaders(broker).register();
-        broker.calls().serve(AbortOffsets.class, Access.NODE, (call, caller) -> abortOffsets(call));
         broker.requests().after(ApiKeys.METADATA, Patterns::narrowListing);
-        new PositionChecks(broker).register();
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
         broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
         broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));
@@ -91,17 +79,11 @@ public final class Groups implements Component {
         return gate;
     }
 
-    @Nullable
-    CompletableFuture<Void> intercept(EarlyMarkers.Marker marker) {
-        return earlyMarkers.intercept(
-                marker, () -> awaitsOffsets(marker.partition().partition()));
-    }
-
-    private boolean awaitsOffsets(int index) {
+    boolean mayAwaitOffsets(int index, long producerId) {
         LinkView view = broker.view();
         return view.links().stream().anyMatch(link -> {
             Keeper keeper = keepers.get(new Key(link.spec().id(), index));
-            return keeper == null || keeper.awaitsOffsets(view);
+            return keeper == null || keeper.mayAwaitOffsets(view, producerId);
         });
     }
 
@@ -111,18 +93,6 @@ public final class Groups implements Component {
                 .repeat("share-groups", SHARE_PAUSE, () -> broker.links().forEach(this::syncShareGroups));
         // For a coordinator that was not loaded when its link was deleted.
         broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
-        broker.threads().repeat("owed-resets", RESET_PAUSE, resets::expire);
-        broker.threads()
-                .repeat(
-                        "unused-starts",
-                        LEFTOVER_PAUSE,
-                        () -> keepers.values().forEach(keeper -> StoredStarts.sweep(keeper.coordinator())));
-    }
-
-    private @Nullable Coordinator coordinatorOf(Link link, String group) {
-        Keeper keeper = keepers.get(
-                new Key(link.spec().id(), broker.server().groupCoordinator().partitionFor(group)));
-        return keeper == null ? null : keeper.coordinator();
     }
 
     private synchronized void syncShareGroups(Link link) {
@@ -147,7 +117,7 @@ public final class Groups implements Component {
                     Key key = new Key(link.spec().id(), index);
                     led.add(key);
                     if (changed || !keepers.containsKey(key)) {
-                        keepers.computeIfAbsent(key, same -> new Keeper(broker, link.spec(), index, regrouping))
+                        keepers.computeIfAbsent(key, same -> new Keeper(broker, link.spec(), index))
                                 .wake();
                     }
                 }
@@ -222,14 +192,6 @@ public final class Groups implements Component {
             }
             Thread.sleep(RECONCILE_POLL_MILLIS);
         }
-    }
-
-    private Coordinated abortOffsets(AbortOffsets call) throws InterruptedException {
-        Map<Integer, Keeper> led = keepersOf(broker.awaitLink(call.link()));
-        led.values()
-                .forEach(keeper ->
-                        OpenOffsets.abortAll(keeper.coordinator(), (shard, records) -> shard.openProducers()));
-        return new Coordinated(new TreeSet<>(led.keySet()), total(), List.of());
     }
 
     private int total() {

@@ -10,17 +10,12 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.group.Group;
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupMemberMetadataValue;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
-import org.apache.kafka.coordinator.group.streams.StreamsGroup;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsImage;
-import org.jspecify.annotations.Nullable;
 
 /** Reads what a failover must know of a group's members from their records. Streams groups commit every partition. */
 final class Memberships {
@@ -52,46 +47,6 @@ final class Memberships {
             }
         }
         return new WriterGroup.Members(assigned, anyStatic);
-    }
-
-    static boolean hasMembers(List<CoordinatorRecord> membership) {
-        return membership.stream()
-                .map(record -> record.value().message())
-                .anyMatch(value -> value instanceof ConsumerGroupMemberMetadataValue
-                        || value instanceof StreamsGroupMemberMetadataValue
-                        || (value instanceof GroupMetadataValue classic
-                                && !classic.members().isEmpty()));
-    }
-
-    static int classicSize(List<CoordinatorRecord> membership) {
-        return membership.stream()
-                .mapToInt(record -> record.value().message() instanceof GroupMetadataValue classic
-                        ? classic.members().size()
-                        : 0)
-                .sum();
-    }
-
-    static boolean hasStreamsMembers(List<CoordinatorRecord> membership) {
-        return membership.stream()
-                .anyMatch(record -> record.value().message() instanceof StreamsGroupMemberMetadataValue);
-    }
-
-    /** The group's epoch or generation if a member has that client ID, and otherwise -1. */
-    static int epochOf(@Nullable Group group, String clientId) {
-        if (group instanceof ClassicGroup classic) {
-            return classic.allMembers().stream().anyMatch(member -> clientId.equals(member.clientId()))
-                    ? classic.generationId()
-                    : -1;
-        }
-        if (group instanceof ConsumerGroup modern) {
-            return modern.members().values().stream().anyMatch(member -> clientId.equals(member.clientId()))
-                    ? modern.groupEpoch()
-                    : -1;
-        }
-        return group instanceof StreamsGroup streams
-                        && streams.members().values().stream().anyMatch(member -> clientId.equals(member.clientId()))
-                ? streams.groupEpoch()
-                : -1;
     }
 
     private static void addClassic(byte[] assignment, Set<Slot> assigned) {

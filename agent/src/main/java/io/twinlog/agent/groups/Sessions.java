@@ -4,7 +4,6 @@ import static io.twinlog.agent.broker.Private.method;
 import static io.twinlog.agent.broker.Private.run;
 
 import java.lang.reflect.Method;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +21,6 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.modern.ModernGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.streams.StreamsGroup;
-import org.jspecify.annotations.Nullable;
 
 /** The timers of one coordinator's members. Valid only inside one of its operations. */
 final class Sessions {
@@ -88,21 +86,14 @@ final class Sessions {
         }
     }
 
-    /** Whether it is a classic group in its first rebalance. */
-    static boolean isForming(@Nullable Group group) {
-        return group instanceof ClassicGroup classic
-                && classic.isInState(ClassicGroupState.PREPARING_REBALANCE)
-                && classic.previousState() == ClassicGroupState.EMPTY;
-    }
-
-    /** Ends that rebalance after the present operation and a delay, if the group then has so many members. */
+    /** Ends a classic group's first rebalance as soon as the present operation has begun it. */
     @SuppressWarnings("unchecked")
-    void form(String name, int members, Duration delay) {
-        timer.schedule("twinlog-join-" + delay + name, delay.toMillis(), TimeUnit.MILLISECONDS, false, () -> {
+    void skipInitialDelay(String name) {
+        timer.schedule("twinlog-join-" + name, 0, TimeUnit.MILLISECONDS, false, () -> {
             if (groups.groupIds().contains(name)
                     && groups.group(name) instanceof ClassicGroup classic
-                    && isForming(classic)
-                    && classic.numMembers() >= members) {
+                    && classic.isInState(ClassicGroupState.PREPARING_REBALANCE)
+                    && classic.previousState() == ClassicGroupState.EMPTY) {
                 return (CoordinatorResult<Void, CoordinatorRecord>) run(() -> COMPLETE_JOIN.invoke(groups, classic));
             }
             return new CoordinatorResult<>(List.of());

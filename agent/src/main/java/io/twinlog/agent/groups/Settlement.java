@@ -3,7 +3,6 @@ package io.twinlog.agent.groups;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.OpenOffset;
@@ -36,17 +35,15 @@ final class Settlement {
     private final Coordinator coordinator;
     private final ShadowReader reader;
     private final Cuts cuts;
-    private final boolean storesStarts;
 
-    Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts, int protocol) {
+    Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts) {
         this.coordinator = coordinator;
         this.reader = reader;
         this.cuts = cuts;
-        storesStarts = protocol >= ProtocolVersion.FOURTH;
     }
 
     /** Returns the groups that had read lost records. */
-    Set<String> run(Link link, Regrouping regrouping) {
+    Set<String> run(Link link) {
         readToEnd(link);
         Set<String> rewound = new TreeSet<>();
         boolean described = reader.describes(cuts.generation() - 1);
@@ -56,7 +53,6 @@ final class Settlement {
         if (described) {
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
-            groups.forEach((name, group) -> regrouping.expect(name, Memberships.classicSize(group.membership())));
             boolean whole = reader.isWhole();
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
@@ -115,9 +111,6 @@ final class Settlement {
             }
         });
         Copies.replaceAll(shard, clamped, records);
-        if (storesStarts) {
-            StoredStarts.replace(shard, cuts, groups, records);
-        }
         return all;
     }
 

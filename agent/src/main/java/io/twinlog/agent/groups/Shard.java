@@ -74,18 +74,6 @@ final class Shard {
         return GroupMark.of(offset(marks, GroupMark.SLOT));
     }
 
-    /** The latest failover on either cluster. */
-    GroupMark.@Nullable Failover failover() {
-        GroupMark mark = mark();
-        return mark == null ? null : mark.failover();
-    }
-
-    /** The same, while its members may still be on their way back. */
-    GroupMark.@Nullable Failover recentFailover() {
-        GroupMark.Failover failover = failover();
-        return failover != null && failover.isRecent(System.currentTimeMillis()) ? failover : null;
-    }
-
     CoordinatorRecord marking(GroupMark mark) {
         return GroupRecords.offset(marks, GroupMark.SLOT, mark.toCommit(System.currentTimeMillis()));
     }

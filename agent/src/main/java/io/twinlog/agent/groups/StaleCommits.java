@@ -5,19 +5,16 @@ import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.CommitLimit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Slot;
-import io.twinlog.core.groups.Start;
 import io.twinlog.core.groups.Verdict;
-import io.twinlog.core.groups.Verdict.Sender;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +32,13 @@ final class StaleCommits {
     }
 
     /** Throws to refuse the whole request. */
-    void judge(Shard shard, Cuts cuts, String connection, CommitRequest request, Admission admission) {
-        GroupMark.Failover failover = shard.failover();
+    void judge(Shard shard, Cuts cuts, String connection, CommitRequest request) {
+        GroupMark.Failover failover = Objects.requireNonNull(shard.mark()).failover();
         if (failover == null) {
             return;
         }
         List<BandEnds.Question> unknown = new ArrayList<>();
+        boolean recent = failover.isRecent(System.currentTimeMillis());
         List<Slot> refused = new ArrayList<>();
         for (CommitRequest.Entry entry : request.entries()) {
             PartitionId partition = shard.partition(entry.slot(), Commit.NO_TOPIC_ID);
@@ -50,23 +48,19 @@ final class StaleCommits {
             Commit present = shard.offset(request.group(), entry.slot());
             long stored = present == null ? -1 : present.offset();
             Position position = entry.position();
-            Sender sender = committers.isUpToDate(shard.link(), connection, request, entry)
-                    ? Sender.UP_TO_DATE
-                    : committers.isDoubted(shard.link(), connection, request, entry)
-                            ? Sender.STRANGER
-                            : byMembership(shard, failover, request, entry);
-            Position end = end(cuts, failover, partition, position.leaderEpoch(), sender == Sender.UP_TO_DATE, unknown);
-            Verdict verdict = end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, sender);
+            boolean upToDate = committers.isUpToDate(shard.link(), connection, request, entry);
+            boolean member = request.byMember() && !committers.isDoubted(shard.link(), connection, request, entry);
+            boolean believed = Verdict.isBelieved(position, stored, member, upToDate, recent);
+            Position end = end(cuts, failover, partition, position.leaderEpoch(), believed, unknown);
+            Verdict verdict =
+                    end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, member, upToDate, recent);
             if (verdict != Verdict.STORE && position.leaderEpoch() < 0) {
                 committers.doubt(shard.link(), connection, request, entry);
             }
-            if (verdict == Verdict.REFUSE) {
-                refused.add(entry.slot());
-            } else if (end != null && verdict != Verdict.STORE) {
+            if (end != null && verdict == Verdict.LOWER) {
                 lower(request, entry, end);
-            }
-            if (verdict == Verdict.REFUSE_AT_CUT) {
-                admission.answerWith(Errors.UNKNOWN_MEMBER_ID);
+            } else if (verdict == Verdict.REFUSE) {
+                refused.add(entry.slot());
             }
         }
         if (!unknown.isEmpty()) {
@@ -82,22 +76,6 @@ final class StaleCommits {
             // What a dismissed member is told, and handled in the same way.
             throw new UnknownMemberIdException("This position may date from before a failover.");
         }
-    }
-
-    /** A failover keeps only the members of a group that has no offsets, and notes where. */
-    private static Sender byMembership(
-            Shard shard, GroupMark.Failover failover, CommitRequest request, CommitRequest.Entry entry) {
-        if (!request.byMember()) {
-            return Sender.STRANGER;
-        }
-        Start start = StoredStarts.get(shard, new Start.Key(request.group(), entry.slot()));
-        if (start == null || !start.precedes(failover) || shard.offset(request.group(), entry.slot()) != null) {
-            return Sender.UP_TO_DATE;
-        }
-        // Only a classic member joins again when refused, and only at first does "latest" lead back to its start.
-        return shard.group(request.group()) instanceof ClassicGroup && shard.recentFailover() != null
-                ? Sender.KEPT_AND_RESETTABLE
-                : Sender.KEPT_MEMBER;
     }
 
     /** Null if there is no limit, or if it is not known yet and was added to {@code unknown}. */

@@ -6,6 +6,7 @@ import static net.bytebuddy.matcher.ElementMatchers.isBridge;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
+import io.twinlog.agent.Agent;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.report.KafkaFit;
 import io.twinlog.core.store.Json;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.bytebuddy.ByteBuddy;
@@ -40,16 +40,17 @@ public final class Weaver implements ClassFileTransformer {
     private final KafkaRelease files = KafkaRelease.onClassPath();
     private final TypePool types = TypePool.Default.WithLazyResolution.of(files);
     private final Map<String, List<Hook>> hooks;
-    private final Function<Throwable, Error> halt;
 
-    Weaver(List<Hook> woven, Function<Throwable, Error> halt) {
-        this.halt = halt;
+    private Weaver() {
+        this(List.of(Hook.values()));
+    }
+
+    Weaver(List<Hook> woven) {
         hooks = woven.stream().collect(Collectors.groupingBy(this::target));
     }
 
-    /** @param halt stops the node, for a class that cannot be woven */
-    public static void install(Instrumentation instrumentation, Function<Throwable, Error> halt) {
-        new Weaver(List.of(Hook.values()), halt).attach(instrumentation, misfit -> {});
+    public static void install(Instrumentation instrumentation) {
+        new Weaver().install(instrumentation, misfit -> {});
     }
 
     /**
@@ -57,9 +58,9 @@ public final class Weaver implements ClassFileTransformer {
      *
      * @return as JSON
      */
-    public static String check(Instrumentation instrumentation, Function<Throwable, Error> halt) {
-        Weaver weaver = new Weaver(List.of(Hook.values()), halt);
-        weaver.attach(instrumentation, System.err::println);
+    public static String check(Instrumentation instrumentation) {
+        Weaver weaver = new Weaver();
+        weaver.install(instrumentation, System.err::println);
         weaver.hooks.keySet().forEach(target -> weaver.weave(target, weaver.bytesOf(target)));
         List<String> changed = new ArrayList<>();
         Map<String, String> methods = new TreeMap<>();
@@ -74,7 +75,7 @@ public final class Weaver implements ClassFileTransformer {
                 weaver.files.version(), changed.stream().distinct().sorted().toList(), methods));
     }
 
-    private void attach(Instrumentation instrumentation, Consumer<String> listMisfit) {
+    private void install(Instrumentation instrumentation, Consumer<String> listMisfit) {
         Linkage linkage = Linkage.with(files);
         List<String> misfits = new ArrayList<>();
         Stream.of(Hook.values())
@@ -135,7 +136,7 @@ public final class Weaver implements ClassFileTransformer {
             return name == null ? null : hooks.containsKey(name) ? weave(name, original) : files.adapt(name, original);
         } catch (RuntimeException | LinkageError e) {
             // The JVM would swallow the failure and load the class without its hooks.
-            throw halt.apply(e);
+            throw Agent.halt(e);
         }
     }
 

@@ -1,25 +1,24 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
-import io.twinlog.agent.broker.LocalBroker;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.feed.Tap;
-import io.twinlog.agent.log.CleanerReach;
-import io.twinlog.agent.log.EpochCheckpoints;
-import io.twinlog.agent.log.InheritedGaps;
-import io.twinlog.agent.log.Leader;
-import io.twinlog.agent.log.Logs;
-import io.twinlog.agent.replica.Refills;
-import io.twinlog.agent.source.Restores;
-import io.twinlog.agent.source.SourceLogs;
-import io.twinlog.agent.source.Sources;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,8 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,61 +47,29 @@ import org.slf4j.LoggerFactory;
 final class Aligner {
     private static final Logger LOG = LoggerFactory.getLogger(Aligner.class);
 
-    private final LocalBroker broker;
+    private final Broker broker;
     private final LinkMirror owner;
-    private final BrokerNetwork network;
-    private final Executor workers;
     private final Executor repairs;
-    private final Planner planner;
-    private final Restores restores;
-    private final Drops drops;
-    private final LostCommits lostCommits;
-    private final InheritedGaps gaps;
-    private final CleanerReach reach;
+
     private final Refills refills;
     /** The logs that have dropped records whose epochs their source uses for others, until their followers have too. */
     private final Set<PartitionId> reusingEpochs = ConcurrentHashMap.newKeySet();
 
-    /** What the aligners of all links share. */
-    record Parts(
-            Restores restores,
-            Drops drops,
-            LostCommits lostCommits,
-            Refills refills,
-            InheritedGaps gaps,
-            CleanerReach reach) {}
-
-    Aligner(
-            LocalBroker broker,
-            LinkMirror owner,
-            BrokerNetwork network,
-            Executor workers,
-            Executor repairs,
-            Parts parts) {
+    Aligner(Broker broker, LinkMirror owner, Refills refills, Executor repairs) {
+        this.refills = refills;
         this.broker = broker;
         this.owner = owner;
-        this.network = network;
-        this.workers = workers;
         this.repairs = repairs;
-        restores = parts.restores();
-        drops = parts.drops();
-        lostCommits = parts.lostCommits();
-        refills = parts.refills();
-        gaps = parts.gaps();
-        reach = parts.reach();
-        planner = new Planner(refills, gaps);
     }
 
     /** Blocks for the writer's metadata. Each of its brokers is then handled apart, so a dead one holds up no other. */
     void align(Link link, List<Copy> claimed) {
-        Attempts.orPostpone(claimed, () -> {
+        orPostpone(claimed, () -> {
             Sources sources = new Sources(
-                    network,
-                    link.spec(),
-                    claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet()));
+                    broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet()));
             Map<Integer, Map<Copy, Sources.Route>> byBroker = new HashMap<>();
             for (Copy copy : claimed) {
-                Attempts.orPostpone(List.of(copy), () -> {
+                orPostpone(List.of(copy), () -> {
                     Sources.Route route = route(sources, copy);
                     if (copy.shadow == null && EpochBands.bandOf(route.sourceEpoch()) > link.generation()) {
                         throw new NoAnswer("the other cluster is past generation " + link.generation());
@@ -108,10 +79,11 @@ final class Aligner {
                 });
             }
             for (Map<Copy, Sources.Route> routes : byBroker.values()) {
-                Attempts.orPostpone(
+                orPostpone(
                         routes.keySet(),
-                        () -> workers.execute(
-                                () -> Attempts.orPostpone(routes.keySet(), () -> align(link, sources, routes))));
+                        () -> broker.threads()
+                                .workers()
+                                .execute(() -> orPostpone(routes.keySet(), () -> align(link, sources, routes))));
             }
         });
     }
@@ -124,16 +96,16 @@ final class Aligner {
     }
 
     private void align(Link link, Sources sources, Map<Copy, Sources.Route> routes) {
-        SourceLogs.Described described =
-                sources.describe(routes, copy -> copy.leader, source -> restores.suspects(link, source));
+        SourceLogs.Described described = sources.describe(routes, copy -> copy.leader);
         if (!described.state().phase().writerSide() || described.state().generation() != link.generation()) {
             throw new NoAnswer("the other cluster does not write generation " + link.generation());
         }
-        ToLongFunction<UnifiedLog> cleanedBelow = reach.now(broker);
+        ToLongFunction<UnifiedLog> cleanedBelow =
+                broker.service(Mirror.class).reach.now(broker);
         Iterator<SourceLogs.@Nullable SourceLog> logs = described.logs().iterator();
         List<Plan> changes = new ArrayList<>();
         List<Plan> aligned = new ArrayList<>();
-        routes.forEach((copy, route) -> Attempts.orPostpone(List.of(copy), () -> {
+        routes.forEach((copy, route) -> orPostpone(List.of(copy), () -> {
             SourceLogs.SourceLog source = logs.next();
             if (source == null) {
                 throw new NoAnswer("its leader on the writer is not ready");
@@ -144,11 +116,11 @@ final class Aligner {
                         + " is corrupt near offset " + source.damagedNear()));
                 return;
             }
-            Plan plan = planner.plan(
+            Plan plan = plan(
                     link,
                     copy,
                     route,
-                    Plan.isRejoin(link) ? source.forOldWriter(link.generation()) : source,
+                    isRejoin(link) ? source.forOldWriter(link.generation()) : source,
                     Logs.describe(
                             copy.leader.log(),
                             cleanedBelow,
@@ -159,19 +131,52 @@ final class Aligner {
                 (plan.changesLog() ? changes : aligned).add(plan);
             }
         }));
-        attach(link, lostCommits.save(link, aligned));
-        List<Plan> saved = drops.prepare(link, described.stamp(), changes);
+        attach(link, withLostCommitsSaved(link, aligned));
+        holdIfRestored(link, described.stamp(), changes);
+        Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
+        changes.removeIf(Aligner::awaitsCauses);
+        List<Plan> saved = inParallel(
+                changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
+        record(link, saved, undone.values().stream().flatMap(List::stream).toList());
+        noteForFollowers(link, saved);
         Set<Leader> whole = saved.stream()
-                .filter(plan -> planner.replacesWholeCopy(link, plan))
+                .filter(plan -> replacesWholeCopy(link, plan))
                 .map(plan -> plan.copy().leader)
                 .collect(Collectors.toSet());
         refills.begin(link, sources(saved.stream().filter(Plan::copiesAgain)), whole);
         attach(
                 link,
-                Attempts.inParallel(saved, repairs, this::apply).stream()
+                inParallel(saved, repairs, this::apply).stream()
                         .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
                         .toList());
         owner.wake();
+    }
+
+    /** Takes out the plans that would drop records for a writer whose metadata has gone back. */
+    private void holdIfRestored(Link link, long writersStamp, List<Plan> changes) {
+        List<Plan> dropping =
+                changes.stream().filter(plan -> !plan.own().isEmpty()).toList();
+        Set<PartitionId> ids =
+                dropping.stream().map(plan -> plan.copy().sharedId()).collect(Collectors.toSet());
+        if (!ids.isEmpty() && !broker.service(Restores.class).mayDrop(link, writersStamp, ids)) {
+            changes.removeIf(plan -> !plan.own().isEmpty());
+            dropping.forEach(plan -> plan.copy()
+                    .postpone(new Copy.Trouble(
+                            Copy.Trouble.Kind.RESTORED,
+                            "the restored writer lacks offsets "
+                                    + plan.alignment().keepBelow() + " to "
+                                    + plan.own().end())));
+        }
+    }
+
+    /** A follower that misses a truncation must not bring back what it dropped. A rejoin's own notes go by epochs. */
+    private void noteForFollowers(Link link, List<Plan> plans) {
+        if (broker.protocolWith(link) >= ProtocolVersion.THIRD) {
+            Map<Leader, Absences.Past> sources = plans.stream()
+                    .filter(plan -> isRejoin(link) ? plan.dropsReusedEpochs() : plan.hasSuffix())
+                    .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
+            broker.service(Mirror.class).absences.noteTruncated(link, sources);
+        }
     }
 
     /** Followers go by epochs and offsets, and so notice some truncations only while their leader's log is still short. */
@@ -184,19 +189,76 @@ final class Aligner {
         return plan.passesGap() || reusingEpochs.contains(leader.id());
     }
 
+    /** What the writer had deleted before the link was made is no gap. */
+    private static boolean reportsGap(Link link, Plan plan) {
+        return plan.passesGap() && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING || isRejoin(link));
+    }
+
+    private static boolean isRejoin(Link link) {
+        Order order = link.state().order();
+        return order != null && order.kind() == FlipReport.Kind.REJOIN;
+    }
+
+    /** Emptying a copy that the writer's deletions have overtaken waits as raising its start would. */
+    private static boolean awaitsCauses(Plan plan) {
+        long deletesBelow = Math.min(plan.alignment().keepBelow(), plan.sourceStart());
+        boolean waits = plan.alignment().restart() != Restart.NONE
+                && deletesBelow > Math.max(plan.own().start(), plan.copy().startLimit());
+        if (waits) {
+            plan.copy().postpone(null);
+        }
+        return waits;
+    }
+
+    private boolean replacesWholeCopy(Link link, Plan plan) {
+        return plan.alignment().restart() == Restart.SOURCE_CLEANED
+                && !plan.hasSuffix()
+                && plan.copy().shadow == null
+                && !refills.isUnderWay(link, plan.copy().leader);
+    }
+
     private static Map<Leader, SourceLogs.SourceLog> sources(Stream<Plan> plans) {
         return plans.collect(Collectors.toMap(plan -> plan.copy().leader, Plan::source));
     }
 
+    private Plan plan(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source, Alignment.Log own) {
+        Alignment.Log theirs = new Alignment.Log(
+                source.log().lineage(),
+                copy.compaction.cleanedBelow(route.leader(), source.log()),
+                source.log().conflict());
+        Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cut());
+        if (alignment.restart() == Restart.NONE
+                && alignment.keepBelow() > own.lineage().start()
+                && isSpoilt(link, copy.leader, own, source, alignment.keepBelow())) {
+            alignment = new Alignment(alignment.keepBelow(), Restart.COPY_CLEANED);
+        }
+        return new Plan(copy, route, source, own.lineage(), alignment);
+    }
+
+    /** Whether the copy's gaps may rely on what the source has lost, be it in the copy or still to come. */
+    private boolean isSpoilt(Link link, Leader leader, Alignment.Log own, SourceLogs.SourceLog source, long keepBelow) {
+        return refills.stored(link, leader)
+                        .filter(refill -> keepBelow < refill.wholeAt()
+                                && !refill.isReachableIn(source.log().lineage()))
+                        .isPresent()
+                || (keepBelow < own.lineage().end()
+                        && (gaps().below(leader.log()) > keepBelow
+                                || UndoneCommits.spoil(leader.log(), own.cleanedBelow(), keepBelow)));
+    }
+
+    private InheritedGaps gaps() {
+        return broker.service(Mirror.class).gaps;
+    }
+
     private void attach(Link link, List<Plan> plans) {
         Map<Boolean, List<Plan>> byRefill =
-                plans.stream().collect(Collectors.partitioningBy(plan -> planner.isRefill(link, plan)));
+                plans.stream().collect(Collectors.partitioningBy(plan -> isRefill(link, plan)));
         byRefill.getOrDefault(false, List.of()).forEach(plan -> attach(plan, false));
         List<Plan> refilled = byRefill.getOrDefault(true, List.of());
         if (refilled.isEmpty()) {
             return;
         }
-        Attempts.orPostpone(refilled.stream().map(Plan::copy).toList(), () -> {
+        orPostpone(refilled.stream().map(Plan::copy).toList(), () -> {
             Map<Leader, Refills.Step> steps = refills.prepare(link, sources(refilled.stream()));
             for (Plan plan : refilled) {
                 Copy copy = plan.copy();
@@ -213,13 +275,22 @@ final class Aligner {
         });
     }
 
+    /** Whether the copy, once aligned, holds nothing of a source that has been compacted. */
+    private boolean isRefill(Link link, Plan plan) {
+        boolean empty = plan.alignment().restart() != Restart.NONE
+                || plan.alignment().keepBelow() <= Math.max(plan.own().start(), plan.sourceStart());
+        long cleanedBelow = Math.max(
+                plan.source().log().cleanedBelow(), plan.copy().compaction.overtakenAt());
+        return empty && (cleanedBelow > plan.sourceStart() || refills.isUnderWay(link, plan.copy().leader));
+    }
+
     private void attach(Plan plan, boolean refill) {
-        Attempts.orPostpone(List.of(plan.copy()), () -> {
+        orPostpone(List.of(plan.copy()), () -> {
             UnifiedLog log = plan.copy().leader.log();
-            gaps.forgetIfEmpty(log);
-            reach.lowerToEnd(log);
+            gaps().forgetIfEmpty(log);
+            broker.service(Mirror.class).reach.lowerToEnd(log);
             if (refill) {
-                gaps.raise(log, plan.source().highWatermark());
+                gaps().raise(log, plan.source().highWatermark());
             }
             startFetching(plan);
         });
@@ -239,6 +310,94 @@ final class Aligner {
         Tap tap = new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
         copy.attach(tap);
         tap.feed().add(tap);
+    }
+
+    /** Returns the transactions that lose their commit. */
+    private List<AbortedTransaction> quarantine(Link link, Plan plan) {
+        if (!plan.hasSuffix() || plan.copy().shadow != null) {
+            return List.of();
+        }
+        Leader leader = plan.copy().leader;
+        List<AbortedTransaction> undone =
+                UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
+        try {
+            broker.service(Quarantine.class)
+                    .save(
+                            link,
+                            leader.log(),
+                            plan.alignment().keepBelow(),
+                            plan.own().end(),
+                            undone);
+        } catch (RuntimeException e) {
+            throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
+        }
+        return undone;
+    }
+
+    /** An old writer's log that ends below the cut. What is open at its end had ended since, and the writer has that. */
+    private static boolean lostItsTail(Link link, Plan plan) {
+        Order order = link.state().order();
+        return plan.copy().shadow == null
+                && order != null
+                && order.kind() == FlipReport.Kind.REJOIN
+                && plan.own().end()
+                        < Reconciler.past(plan.source(), link.generation()).end();
+    }
+
+    /** A log that drops nothing can still hold a part of a lost transaction. */
+    private List<Plan> withLostCommitsSaved(Link link, List<Plan> plans) {
+        List<Suffix> unsynced = plans.stream()
+                .filter(plan -> lostItsTail(link, plan))
+                .map(plan -> plan.copy()
+                        .leader
+                        .range(
+                                plan.own().end(),
+                                Reconciler.past(plan.source(), link.generation())
+                                        .end()))
+                .toList();
+        if (!unsynced.isEmpty()) {
+            Futures.await(Losses.record(broker, link, Losses.Kind.UNSYNCED, unsynced, List.of()));
+        }
+        Quarantine quarantine = broker.service(Quarantine.class);
+        Map<Boolean, List<Plan>> holds = plans.stream()
+                .collect(Collectors.partitioningBy(plan -> plan.copy().shadow == null
+                        && !lostItsTail(link, plan)
+                        && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
+        List<Plan> saved = inParallel(
+                holds.getOrDefault(true, List.of()),
+                broker.service(Mirror.class).saves,
+                plan -> quarantine.save(
+                        link,
+                        plan.copy().leader.log(),
+                        plan.own().end(),
+                        plan.own().end()));
+        return Stream.concat(holds.getOrDefault(false, List.of()).stream(), saved.stream())
+                .toList();
+    }
+
+    private void record(Link link, List<Plan> plans, List<AbortedTransaction> undone) {
+        Map<Losses.Kind, List<Suffix>> ranges = new TreeMap<>();
+        BiConsumer<Losses.Kind, Suffix> add = (kind, range) ->
+                ranges.computeIfAbsent(kind, key -> new ArrayList<>()).add(range);
+        for (Plan plan : plans) {
+            Leader leader = plan.copy().leader;
+            long keepBelow = plan.alignment().keepBelow();
+            if (plan.copy().shadow != null) {
+                continue;
+            }
+            if (plan.hasSuffix()) {
+                add.accept(
+                        Losses.Kind.TRUNCATION,
+                        leader.range(keepBelow, plan.own().end()));
+            }
+            if (reportsGap(link, plan)) {
+                add.accept(Losses.Kind.GAP, leader.range(keepBelow, plan.sourceStart()));
+            } else if (plan.copiesAgain()) {
+                add.accept(Losses.Kind.RECOPY, leader.range(plan.own().start(), keepBelow));
+            }
+        }
+        ranges.forEach((kind, lost) -> Futures.await(
+                Losses.record(broker, link, kind, lost, kind == Losses.Kind.TRUNCATION ? undone : List.of())));
     }
 
     private void apply(Plan plan) {
@@ -272,6 +431,34 @@ final class Aligner {
             copy.truncated();
         } else if (!applied || plan.dropsSuffixOnly() || plan.dropsReusedEpochs()) {
             copy.postpone(null);
+        }
+    }
+
+    /** Returns the plans for which the step succeeded. */
+    private List<Plan> inParallel(List<Plan> plans, Executor threads, Consumer<Plan> step) {
+        List<CompletableFuture<Boolean>> steps = plans.stream()
+                .map(plan -> CompletableFuture.supplyAsync(
+                        () -> orPostpone(List.of(plan.copy()), () -> step.accept(plan)), threads))
+                .toList();
+        Iterator<Boolean> succeeded = Futures.await(Futures.all(steps)).iterator();
+        return plans.stream().filter(plan -> succeeded.next()).toList();
+    }
+
+    private boolean orPostpone(Collection<Copy> copies, Runnable work) {
+        try {
+            work.run();
+            return true;
+        } catch (RuntimeException e) {
+            boolean passing = e instanceof NoAnswer
+                    || e instanceof Refusal
+                    || copies.stream().noneMatch(copy -> copy.leader.leads());
+            if (!passing) {
+                LOG.warn("Could not align {}", copies.iterator().next().leader.name(), e);
+            }
+            Copy.Trouble trouble =
+                    passing ? Copy.Trouble.source(Futures.message(e)) : Copy.Trouble.fault(Futures.message(e));
+            copies.forEach(copy -> copy.postpone(trouble));
+            return false;
         }
     }
 }

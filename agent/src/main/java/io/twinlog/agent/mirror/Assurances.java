@@ -1,10 +1,6 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.feed.Tap;
-import io.twinlog.agent.source.SourceLogs;
-import io.twinlog.agent.source.Sources;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
@@ -14,26 +10,19 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On the standby: tells the writer's {@code LostTails} once a copy's followers hold a prefix of its log too. An alignment
+ * On the standby: tells the writer's {@link LostTails} once a copy's followers hold a prefix of its log too. An alignment
  * does not wait for them, so that a dead follower keeps no record from crossing.
  */
 final class Assurances {
     static final Duration EVERY = Duration.ofMillis(500);
 
-    private final BrokerNetwork network;
-    private final Executor workers;
-
-    Assurances(BrokerNetwork network, Executor workers) {
-        this.network = network;
-        this.workers = workers;
-    }
+    private Assurances() {}
 
     /** Blocks. What fails is sent again the next time. */
-    void send(Link link, Collection<Copy> copies) {
+    static void send(Broker broker, Link link, Collection<Copy> copies) {
         Map<Endpoint, Map<Tap, Sources.Route>> bySource = new HashMap<>();
         for (Copy copy : copies) {
             Tap tap = copy.tap();
@@ -43,15 +32,17 @@ final class Assurances {
             }
         }
         CompletableFuture.allOf(bySource.values().stream()
-                        .map(routes -> CompletableFuture.runAsync(() -> send(link, routes), workers))
+                        .map(routes -> CompletableFuture.runAsync(
+                                () -> send(broker, link, routes),
+                                broker.threads().workers()))
                         .toArray(CompletableFuture[]::new))
                 .exceptionally(failure -> null)
                 .join();
     }
 
-    private void send(Link link, Map<Tap, Sources.Route> routes) {
+    private static void send(Broker broker, Link link, Map<Tap, Sources.Route> routes) {
         Iterator<SourceLogs.@Nullable SourceLog> logs = Sources.describe(
-                        network, link.spec(), routes, tap -> tap.copy().leader)
+                        broker, link.spec(), routes, tap -> tap.copy().leader)
                 .logs()
                 .iterator();
         for (Tap tap : routes.keySet()) {

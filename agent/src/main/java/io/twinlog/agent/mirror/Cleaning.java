@@ -1,18 +1,11 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.LocalBroker;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.call.CallServer;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.feed.Tap;
-import io.twinlog.agent.log.Leader;
-import io.twinlog.agent.log.Logs;
-import io.twinlog.agent.source.Sources;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -33,7 +26,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -48,11 +40,7 @@ final class Cleaning {
     /** The writer waits this long at least for a silent standby. The internal topics grow fast, and wait no longer. */
     private static final long MIN_HOLD_MS = Long.getLong("twinlog.cleaning.hold.ms", TimeUnit.HOURS.toMillis(1));
 
-    private final LocalBroker broker;
-    private final BrokerNetwork network;
-    private final Executor workers;
-    private final Coverage coverage;
-    private final Leases leases;
+    private final Broker broker;
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
 
     /** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
@@ -63,21 +51,10 @@ final class Cleaning {
 
     private record Hold(long below, long heardNanos) {}
 
-    Cleaning(
-            LocalBroker broker,
-            BrokerNetwork network,
-            Executor workers,
-            Coverage coverage,
-            Leases leases,
-            CallServer calls,
-            Health health) {
-        this.network = network;
-        this.workers = workers;
-        this.coverage = coverage;
-        this.leases = leases;
+    Cleaning(Broker broker) {
         this.broker = broker;
-        calls.serve(AllowCleaning.class, Access.NODE, (call, caller) -> allow(call));
-        health.register(this::report);
+        broker.calls().serve(AllowCleaning.class, Access.NODE, (call, caller) -> allow(call));
+        broker.health().register(this::report);
     }
 
     /** The offset from which a local log must not be compacted. */
@@ -159,7 +136,7 @@ final class Cleaning {
         // A coordinator rebuilds its state as of the point, so it needs the values that were current there.
         PartitionId id = new PartitionId(shadow.pointId(), log.topicPartition().partition());
         Lineage lineage = Logs.lineage(log);
-
+        Coverage coverage = broker.service(Coverage.class);
         long low = lineage.start();
         for (long high = log.lastStableOffset(); low < high; ) {
             long middle = (low + high) >>> 1;
@@ -192,11 +169,11 @@ final class Cleaning {
         // One that is lost only delays compaction until the next.
         byReplica.forEach((replica, below) -> CompletableFuture.runAsync(
                 () -> Sources.call(
-                        network,
+                        broker,
                         link.spec(),
                         replica,
                         new AllowCleaning(link.spec().id(), link.generation(), new Positions(below))),
-                workers));
+                broker.threads().workers()));
     }
 
     private Done allow(AllowCleaning call) {
@@ -215,7 +192,7 @@ final class Cleaning {
 
     /** Without a lease it may have been deposed unawares, and then holds the only copy of its suffix. */
     private boolean isSurelyWriter(Link link) {
-        return link.state().inOffice() && leases.holds(link);
+        return link.state().inOffice() && broker.service(Leases.class).holds(link);
     }
 
     /** Whether a local log follows its own retention. */

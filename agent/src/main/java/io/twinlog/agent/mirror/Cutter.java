@@ -1,20 +1,12 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
-import io.twinlog.agent.broker.LocalBroker;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.call.CallServer;
-import io.twinlog.agent.log.Internals;
-import io.twinlog.agent.log.Leader;
-import io.twinlog.agent.log.Logs;
-import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.records.ProducerNotes;
-import io.twinlog.agent.replica.Absences;
-import io.twinlog.agent.replica.Refills;
-import io.twinlog.agent.replica.ReplacedCopies;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
@@ -58,14 +50,9 @@ final class Cutter {
     private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private final LocalBroker broker;
-    private final Openings openings;
+    private final Broker broker;
     private final Absences absences;
     private final Refills refills;
-    private final Coverage coverage;
-    private final Quarantine quarantine;
-    private final ProducerNotes producerNotes;
-    private final Losses losses;
     private final Executor inspections;
     private final Executor saves;
     private final Executor repairs;
@@ -78,28 +65,15 @@ final class Cutter {
     /** @param releasedAt tells the cut of a topic that left the link from one after it came back; 0 in a flip */
     private record Attempt(Leader leader, long releasedAt) {}
 
-    Cutter(
-            LocalBroker broker,
-            Absences absences,
-            Refills refills,
-            Pools pools,
-            Mirror.Services services,
-            Openings openings,
-            CallServer calls,
-            Health health) {
-        this.openings = openings;
+    Cutter(Broker broker, Absences absences, Refills refills, Executor inspections, Executor saves, Executor repairs) {
         this.refills = refills;
         this.broker = broker;
         this.absences = absences;
-        inspections = pools.inspections();
-        saves = pools.saves();
-        repairs = pools.repairs();
-        coverage = services.coverage();
-        quarantine = services.quarantine();
-        producerNotes = services.producerNotes();
-        losses = new Losses(services.history());
-        calls.serve(Steps.CutPartitions.class, Access.NODE, (call, caller) -> serve(call));
-        health.register(this::report);
+        this.inspections = inspections;
+        this.saves = saves;
+        this.repairs = repairs;
+        broker.calls().serve(Steps.CutPartitions.class, Access.NODE, (call, caller) -> serve(call));
+        broker.health().register(this::report);
     }
 
     private Steps.Cut serve(Steps.CutPartitions call) throws InterruptedException {
@@ -126,12 +100,7 @@ final class Cutter {
                 .forEach(leader -> cuts.put(
                         leader, cutting.computeIfAbsent(new Attempt(leader, releasedAt), absent -> cut(link, leader))));
         List<Leader> durable = awaitDurable(cuts);
-        // An earlier leader may have died with a later cut, whose markers are in the new band already.
-        absences.note(
-                link,
-                band,
-                durable,
-                leader -> new Absences.Past(leader.id(), Logs.lineage(leader.log()), leader.localEpoch()));
+        absences.note(link, band, durable, leader -> Logs.lineage(leader.log()).belowBand(band));
         return outcome(link, durable, cuts, only != null);
     }
 
@@ -146,8 +115,8 @@ final class Cutter {
                 .thenApplyAsync(ready -> findCut(link, leader), inspections)
                 .thenCompose(range -> range.suffixStart() < range.suffixEnd()
                         ? CompletableFuture.supplyAsync(
-                                        () -> quarantine.save(
-                                                link, leader.log(), range.suffixStart(), range.suffixEnd()),
+                                        () -> broker.service(Quarantine.class)
+                                                .save(link, leader.log(), range.suffixStart(), range.suffixEnd()),
                                         saves)
                                 .thenApplyAsync(saved -> finish(link, leader, Optional.of(saved)), repairs)
                         : CompletableFuture.completedFuture(finish(link, leader, Optional.empty())))
@@ -176,16 +145,17 @@ final class Cutter {
             }
             LOG.warn("{} is opened although {}", leader.name(), reason);
             // Without a wait: the history may be out of reach, which must not keep it closed.
-            losses.record(link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
+            Losses.record(
+                    broker, link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
         });
-        return leader.range(coverage.keepBelow(link, leader.log()), lineage.end());
+        return leader.range(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
     }
 
     private boolean isOpen(Link link, Leader leader) {
         Link now = broker.view().link(link.name());
         return now == null
                 || (now.phase().mirrors() && !now.releases(leader.name().topic()))
-                || (now.phase().writerSide() && !openings.awaitsCut(leader.log()));
+                || (now.phase().writerSide() && !broker.service(Openings.class).awaitsCut(leader.log()));
     }
 
     /** A copy that leaves its link has no way to get the rest. */
@@ -199,7 +169,7 @@ final class Cutter {
             return Optional.of("it is only part of a copy of a compacted log, and may lack keys");
         }
         // A log that lost covered records would tear transactions, unless the writer itself had dropped them.
-        boolean isShort = leader.endsBelowPoint(coverage, link)
+        boolean isShort = leader.endsBelowPoint(link)
                 && saved(link)
                         .noneMatch(suffix -> isOf(suffix, leader)
                                 && suffix.suffixStart() <= lineage.end()
@@ -210,7 +180,7 @@ final class Cutter {
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
-        Map<Long, Integer> decided = producerNotes.commitsToComplete(link, leader.log());
+        Map<Long, Integer> decided = broker.service(ProducerNotes.class).commitsToComplete(link, leader.log());
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
             if (!keepsTransactions(link)) {
@@ -285,7 +255,7 @@ final class Cutter {
             }
         }
         if (!suffixes.isEmpty()) {
-            Futures.await(losses.record(link, Losses.Kind.CUT, suffixes, List.of()));
+            Futures.await(Losses.record(broker, link, Losses.Kind.CUT, suffixes, List.of()));
         }
         return new Steps.Cut(new Positions(positions), aborted, suffixes);
     }
@@ -301,7 +271,7 @@ final class Cutter {
                     .map(ReplacedCopies.Kept::end)
                     .orElse(null);
             if (replaced != null) {
-                if (acceptsLoss(link, leader) || !leader.isBelowPoint(coverage, link, replaced)) {
+                if (acceptsLoss(link, leader) || !leader.isBelowPoint(link, replaced)) {
                     positions.put(leader.id(), replaced);
                 }
                 continue;
@@ -309,7 +279,7 @@ final class Cutter {
             if (!acceptsLoss(link, leader) && shortfall(link, leader, lineage).isPresent()) {
                 continue;
             }
-            long cut = Math.min(coverage.keepBelow(link, leader.log()), lineage.end());
+            long cut = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
             positions.put(leader.id(), lineage.position(cut));
             if (cut < lineage.end()) {
                 suffixes.add(leader.range(cut, lineage.end()));
@@ -327,7 +297,7 @@ final class Cutter {
 
     /** What was quarantined in the generation that is ending. A pending partition is cut after the next has begun. */
     private Stream<Suffix> saved(Link link) {
-
+        Quarantine quarantine = broker.service(Quarantine.class);
         return Stream.of(link.state().localBand() - 1, link.state().localBand())
                 .flatMap(generation -> quarantine.saved(link.name(), generation).stream());
     }
@@ -338,7 +308,7 @@ final class Cutter {
         if (saved.isEmpty()) {
             return saved;
         }
-        Set<Suffix> followed = losses.recorded(link, link.state().localBand() - 1, Losses.Kind.TRUNCATION)
+        Set<Suffix> followed = Losses.recorded(broker, link, link.state().localBand() - 1, Losses.Kind.TRUNCATION)
                 .flatMap(event -> event.ranges().stream())
                 .collect(Collectors.toSet());
         return saved.stream().filter(suffix -> !followed.contains(suffix)).toList();

@@ -1,8 +1,7 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.LocalBroker;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -32,13 +31,11 @@ final class Homecoming {
     private static final Logger LOG = LoggerFactory.getLogger(Homecoming.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    private final LocalBroker broker;
-    private final BrokerNetwork network;
+    private final Broker broker;
     private @Nullable TopicsImage doneFor;
     private List<Link> doneLinks = List.of();
 
-    Homecoming(LocalBroker broker, BrokerNetwork network) {
-        this.network = network;
+    Homecoming(Broker broker) {
         this.broker = broker;
     }
 
@@ -73,9 +70,9 @@ final class Homecoming {
         if (!away.isEmpty()) {
             // A broker that cannot reach the writer has given them up on purpose.
             Address writer = new Address.PeerVia(self, Address.peer(link.spec()));
-            Futures.await(network.call(writer, new DriverCalls.GreetCluster(), TIMEOUT));
-            Futures.await(
-                    network.call(Address.CONTROLLER, new ControllerCalls.ElectPreferred(link.at(), away), TIMEOUT));
+            Futures.await(broker.network().call(writer, new DriverCalls.GreetCluster(), TIMEOUT));
+            Futures.await(broker.network()
+                    .call(Address.CONTROLLER, new ControllerCalls.ElectPreferred(link.at(), away), TIMEOUT));
         }
     }
 }

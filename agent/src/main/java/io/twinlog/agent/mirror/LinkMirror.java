@@ -1,20 +1,8 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
-import io.twinlog.agent.broker.Effects;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.LocalBroker;
 import io.twinlog.agent.call.Threads;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.feed.Feed;
-import io.twinlog.agent.feed.FeedOwner;
-import io.twinlog.agent.feed.Feeds;
-import io.twinlog.agent.feed.FirstCopies;
-import io.twinlog.agent.feed.RestingCopies;
-import io.twinlog.agent.feed.Tap;
-import io.twinlog.agent.log.Leader;
-import io.twinlog.agent.log.Logs;
-import io.twinlog.agent.source.Sources;
 import io.twinlog.client.Dialer;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
@@ -41,27 +29,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import kafka.cluster.Partition;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Mirrors one generation of one link into the partitions that this broker leads. One thread tends its copies. */
-public final class LinkMirror implements FeedOwner {
+final class LinkMirror {
     private static final Logger LOG = LoggerFactory.getLogger(LinkMirror.class);
     private static final long TEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SETTLED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
 
-    private final LocalBroker broker;
-    private final BrokerNetwork network;
-    private final Executor workers;
-    private final Effects effects;
-    private final RestingCopies resting;
+    private final Broker broker;
     private final Link first;
     private final Aligner aligner;
     private final Thread thread = Threads.factory("mirror").newThread(this::run);
@@ -69,7 +51,7 @@ public final class LinkMirror implements FeedOwner {
     private final Throttle throttle = new Throttle();
     private final Feeds feeds = new Feeds(this, throttle);
     private final SyncClock clock = new SyncClock("mirror", System::nanoTime);
-    private final FirstCopies firstCopies;
+    private final FirstCopies firstCopies = new FirstCopies();
     private final LongAdder fetchedBytes = new LongAdder();
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
     private final AtomicBoolean bumping = new AtomicBoolean();
@@ -81,22 +63,10 @@ public final class LinkMirror implements FeedOwner {
     private volatile boolean stopped;
     private long relocatedNanos = System.nanoTime();
 
-    public LinkMirror(
-            LocalBroker broker,
-            Link link,
-            BrokerNetwork network,
-            Executor workers,
-            Mirror.Services services,
-            RestingCopies resting,
-            Function<LinkMirror, Aligner> aligner) {
+    LinkMirror(Broker broker, Link link, Refills refills, Executor repairs) {
         this.broker = broker;
         this.first = link;
-        this.network = network;
-        this.workers = workers;
-        this.resting = resting;
-        effects = services.effects();
-        firstCopies = new FirstCopies(services.coverage());
-        this.aligner = aligner.apply(this);
+        this.aligner = new Aligner(broker, this, refills, repairs);
     }
 
     void start() {
@@ -122,25 +92,14 @@ public final class LinkMirror implements FeedOwner {
                 && link.spec().id().equals(first.spec().id());
     }
 
-    @Override
-    public boolean mirrors(String topic) {
+    /** Whether a topic's logs may be changed now. */
+    boolean mirrors(String topic) {
         Link link = Logs.linkOf(broker.view(), topic);
         return !stopped && link != null && serves(link) && !isHalted(link, topic);
     }
 
     private static boolean isHalted(Link link, String topic) {
         return link.spec().paused() || link.releases(topic);
-    }
-
-    @Override
-    public long startLimit(Copy copy) {
-        Link link = Logs.linkOf(broker.view(), copy.leader.name().topic());
-        return link == null ? 0 : effects.startLimit(link, copy.sharedId());
-    }
-
-    @Override
-    public void stir(Partition partition) {
-        resting.stir(partition);
     }
 
     void leadersChanged() {
@@ -152,8 +111,7 @@ public final class LinkMirror implements FeedOwner {
         LockSupport.unpark(thread);
     }
 
-    @Override
-    public void unsettle() {
+    void unsettle() {
         if (settled.getAndSet(false)) {
             wake();
         }
@@ -214,14 +172,16 @@ public final class LinkMirror implements FeedOwner {
             aligner.align(link, claimed);
         }
         if (!bumps.isEmpty() && bumping.compareAndSet(false, true)) {
-            network.call(Address.CONTROLLER, new Store.BumpEpochs(bumps), BUMP_TIMEOUT)
+            broker.network()
+                    .call(Address.CONTROLLER, new Store.BumpEpochs(bumps), BUMP_TIMEOUT)
                     .whenComplete((done, failure) -> bumping.set(false));
         }
         if (!unheard.isEmpty() && now - relocatedNanos > RELOCATE_NANOS && relocating.compareAndSet(false, true)) {
             relocatedNanos = now;
             // Unlike runAsync, this also completes if no worker is free.
             CompletableFuture.completedFuture(link)
-                    .thenAcceptAsync(same -> relocate(same, unheard), workers)
+                    .thenAcceptAsync(
+                            same -> relocate(same, unheard), broker.threads().workers())
                     .whenComplete((done, failure) -> relocating.set(false));
         }
         return calm;
@@ -265,7 +225,7 @@ public final class LinkMirror implements FeedOwner {
     /** A broker that went silent cannot say that its partitions have a new leader. */
     private void relocate(Link link, List<Tap> unheard) {
         Sources sources = new Sources(
-                network,
+                broker,
                 link.spec(),
                 unheard.stream().map(tap -> tap.copy().sourceTopic()).collect(Collectors.toSet()));
         for (Tap tap : unheard) {
@@ -284,34 +244,23 @@ public final class LinkMirror implements FeedOwner {
         return feeds.first(route);
     }
 
-    @Override
-    public boolean isAwaited() {
-        Link link = broker.view().link(first.name());
-        return link != null && link.spec().zeroLoss().selectsAny();
-    }
-
-    @Override
-    public Feeds feeds() {
+    Feeds feeds() {
         return feeds;
     }
 
-    @Override
-    public Dialer dialer() {
-        return network.peerConnections().dialer();
+    Dialer dialer() {
+        return broker.network().peerConnections().dialer();
     }
 
-    @Override
-    public Throttle throttle() {
+    Throttle throttle() {
         return throttle;
     }
 
-    @Override
-    public SyncClock clock() {
+    SyncClock clock() {
         return clock;
     }
 
-    @Override
-    public void fetched(int bytes, boolean backlog) {
+    void fetched(int bytes, boolean backlog) {
         fetchedBytes.add(bytes);
         if (backlog) {
             throttle.spend(bytes, System.nanoTime());

@@ -1,13 +1,8 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.replica.Refills;
-import io.twinlog.agent.source.Restores;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.receipts.Shortfall;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
@@ -22,7 +17,7 @@ import java.util.TreeMap;
 final class MirrorHealth {
     private MirrorHealth() {}
 
-    static void report(Link link, LinkMirror mirror, Refills refills, Coverage coverage, Health.Report report) {
+    static void report(Link link, LinkMirror mirror, Refills refills, Health.Report report) {
         Map<Copy.Trouble.Kind, List<String>> troubles = new TreeMap<>();
         List<String> shortened = new ArrayList<>();
         long shadowLag = 0;
@@ -31,7 +26,7 @@ final class MirrorHealth {
             if (copy.shadow == null) {
                 report.lags().add(lag);
                 if (copy.leader.leads()
-                        && ((copy.isBehind() && copy.leader.endsBelowPoint(coverage, link))
+                        && ((copy.isBehind() && copy.leader.endsBelowPoint(link))
                                 || refills.isPartial(link, copy.leader))) {
                     shortened.add(copy.leader.name().toString());
                 }
@@ -70,34 +65,11 @@ final class MirrorHealth {
                             "A failover could not open " + summary(shortened) + ", which is being copied again.",
                             "Wait for it to catch up."));
         }
-        mirror.feeds().lackedBufferBytes().ifPresent(bytes -> report.problems().add(smallBuffers(bytes)));
-        reportTroubles(troubles, report);
-    }
-
-    private static Problem smallBuffers(long neededBytes) {
-        return new Problem(
-                "small-socket-buffers",
-                false,
-                "A connection to the writer is near the most that its socket buffers carry, so bursts add lag.",
-                "Raise the last value of net.ipv4.tcp_wmem on the writer and of net.ipv4.tcp_rmem on the standby to "
-                        + 4 * Long.highestOneBit(neededBytes) + ", and leave socket.send.buffer.bytes unset.");
-    }
-
-    private static void reportTroubles(Map<Copy.Trouble.Kind, List<String>> troubles, Health.Report report) {
         List<String> held = troubles.get(Copy.Trouble.Kind.RESTORED);
         if (held != null) {
             report.problems()
                     .add(new Problem(
                             "copies-differ", true, "The standby keeps " + summary(held) + ".", Restores.REMEDY));
-        }
-        List<String> receipted = troubles.get(Copy.Trouble.Kind.RECEIPTED);
-        if (receipted != null) {
-            report.problems()
-                    .add(new Problem(
-                            Shortfall.PROBLEM,
-                            true,
-                            "The writer has lost zero-loss records that the standby keeps: " + summary(receipted) + ".",
-                            Shortfall.REMEDY));
         }
         List<String> faults = troubles.get(Copy.Trouble.Kind.FAULT);
         if (faults != null) {

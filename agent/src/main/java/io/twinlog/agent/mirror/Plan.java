@@ -1,16 +1,8 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.replica.Absences;
-import io.twinlog.agent.source.SourceLogs;
-import io.twinlog.agent.source.Sources;
-import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
-import io.twinlog.core.report.FlipReport;
 
 /** What {@link Aligner} has found that one copy must do, with the two logs as they were then. */
 record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage own, Alignment alignment) {
@@ -41,11 +33,6 @@ record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage
                 && (lastEpoch() >= route.sourceEpoch() || source.log().conflict() <= alignment.keepBelow());
     }
 
-    /** A rejoin's own notes go by epochs, and only by those of earlier generations. */
-    boolean isNotedByRejoin(Link link) {
-        return isRejoin(link) && !dropsReusedEpochs() && EpochBands.bandOf(lastEpoch()) < link.generation();
-    }
-
     private int lastEpoch() {
         return own.position(own.end()).leaderEpoch();
     }
@@ -65,10 +52,5 @@ record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage
 
     boolean changesLog() {
         return alignment.keepBelow() < own.end() || alignment.restart() != Restart.NONE;
-    }
-
-    static boolean isRejoin(Link link) {
-        Order order = link.state().order();
-        return order != null && order.kind() == FlipReport.Kind.REJOIN;
     }
 }

@@ -1,20 +1,8 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
-import io.twinlog.agent.broker.LocalBroker;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.call.CallServer;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.feed.Tap;
-import io.twinlog.agent.log.Leader;
-import io.twinlog.agent.log.Logs;
-import io.twinlog.agent.log.Losses;
-import io.twinlog.agent.log.UndoneCommits;
-import io.twinlog.agent.replica.Absences;
-import io.twinlog.agent.source.Restores;
-import io.twinlog.agent.source.SourceLogs;
-import io.twinlog.agent.source.Sources;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
@@ -34,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -47,34 +34,15 @@ final class Reconciler {
     private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final LocalBroker broker;
-    private final Restores restores;
-    private final BrokerNetwork network;
-    private final Executor workers;
-    private final Quarantine quarantine;
-    private final Losses losses;
+    private final Broker broker;
     private final Absences absences;
     private final Function<Link, Collection<Copy>> copies;
 
-    Reconciler(
-            LocalBroker broker,
-            Absences absences,
-            Function<Link, Collection<Copy>> copies,
-            BrokerNetwork network,
-            Executor workers,
-            Quarantine quarantine,
-            Losses losses,
-            CallServer calls,
-            Restores restores) {
-        this.restores = restores;
-        this.network = network;
-        this.workers = workers;
-        this.quarantine = quarantine;
-        this.losses = losses;
+    Reconciler(Broker broker, Absences absences, Function<Link, Collection<Copy>> copies) {
         this.broker = broker;
         this.absences = absences;
         this.copies = copies;
-        calls.serve(Steps.ReconcilePartitions.class, Access.NODE, (call, caller) -> {
+        broker.calls().serve(Steps.ReconcilePartitions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
             return call.dryRun() ? foresee(link) : reconcile(link);
         });
@@ -100,13 +68,12 @@ final class Reconciler {
                 link,
                 link.generation(),
                 aligned.keySet(),
-                leader -> new Absences.Past(
-                        leader.id(), past(Objects.requireNonNull(aligned.get(leader)), link.generation())));
+                leader -> past(Objects.requireNonNull(aligned.get(leader)), link.generation()));
         Set<TopicPartition> names = aligned.keySet().stream().map(Leader::name).collect(Collectors.toSet());
-        List<Suffix> suffixes = quarantine.saved(link.name(), link.generation()).stream()
+        List<Suffix> suffixes = broker.service(Quarantine.class).saved(link.name(), link.generation()).stream()
                 .filter(suffix -> names.contains(new TopicPartition(suffix.topic(), suffix.partition())))
                 .toList();
-        List<AbortedTransaction> undone = losses.recorded(link, Losses.Kind.TRUNCATION)
+        List<AbortedTransaction> undone = Losses.recorded(broker, link, Losses.Kind.TRUNCATION)
                 .flatMap(event -> event.abortedTransactions().stream())
                 .filter(aborted -> names.contains(new TopicPartition(aborted.topic(), aborted.partition())))
                 .toList();
@@ -129,7 +96,7 @@ final class Reconciler {
             return new Steps.Reconciled(done, suffixes);
         }
         Sources sources = new Sources(
-                network,
+                broker,
                 link.spec(),
                 leaders.stream().map(leader -> leader.name().topic()).collect(Collectors.toSet()));
         Map<Integer, Map<Leader, Sources.Route>> byBroker = new HashMap<>();
@@ -143,9 +110,8 @@ final class Reconciler {
                 .forEach(routes -> answers.put(
                         routes.keySet(),
                         CompletableFuture.supplyAsync(
-                                () -> sources.describe(
-                                        routes, leader -> leader, source -> restores.suspects(link, source)),
-                                workers)));
+                                () -> sources.describe(routes, leader -> leader),
+                                broker.threads().workers())));
         answers.forEach((asked, answer) -> {
             SourceLogs.Described described = Futures.await(answer);
             Iterator<SourceLogs.@Nullable SourceLog> logs = described.logs().iterator();

@@ -1,10 +1,6 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.feed.Tap;
-import io.twinlog.agent.source.SourceLogs;
-import io.twinlog.agent.source.Sources;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,11 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class Stalls {
     static final Duration EVERY = Duration.ofSeconds(3);
 
-    private final BrokerNetwork network;
+    private final Broker broker;
     private final Map<Copy, Long> lastEnds = new WeakHashMap<>();
 
-    Stalls(BrokerNetwork network) {
-        this.network = network;
+    Stalls(Broker broker) {
+        this.broker = broker;
     }
 
     /** Blocks. */
@@ -41,7 +37,7 @@ final class Stalls {
         }
         for (Map<Tap, Sources.Route> routes : bySource.values()) {
             Iterator<SourceLogs.@Nullable SourceLog> logs = Sources.describe(
-                            network, link.spec(), routes, tap -> tap.copy().leader)
+                            broker, link.spec(), routes, tap -> tap.copy().leader)
                     .logs()
                     .iterator();
             for (Tap tap : routes.keySet()) {

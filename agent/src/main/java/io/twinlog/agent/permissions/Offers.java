@@ -4,11 +4,9 @@ import io.twinlog.agent.sync.LocalAccess;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.permissions.Differences;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Permission;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,8 +44,7 @@ final class Offers {
             Set<String> writes,
             Set<String> ledger) {}
 
-    /** @param covered what the caller has of that snapshot, by fingerprint */
-    private record Sent(Inventory.Snapshot from, List<?> scope, boolean inTheClear, Map<String, Permission> covered) {}
+    private record Sent(UUID revision, boolean inTheClear, Map<String, Permission> permissions) {}
 
     synchronized Offer answer(ReadPermissions call, Inventory.Snapshot local) {
         List<Link> links = Permissions.linksWith(local.view(), call.clusterId());
@@ -59,43 +56,36 @@ final class Offers {
                 .filter(link -> link.state().inOffice())
                 .map(Link::name)
                 .collect(Collectors.toSet());
-        boolean whole =
-                last == null || !last.from().revision().equals(call.known()) || last.inTheClear() != call.inTheClear();
-        Sent before = whole ? null : last;
-        Sent now = new Sent(
-                local,
-                List.of(links.stream().map(Link::spec).toList(), local.staying()),
-                call.inTheClear(),
-                before == null ? new HashMap<>() : before.covered());
-        Set<String> ledger = whole ? LocalAccess.ledger(local.view(), links) : Set.of();
-        Offer offer =
-                new Offer(local.revision(), whole, new HashMap<>(), new HashSet<>(), local.staying(), writes, ledger);
+        if (last == null || !last.revision().equals(call.known()) || last.inTheClear() != call.inTheClear()) {
+            Set<String> ledger = LocalAccess.ledger(local.view(), links);
+            return new Offer(
+                    local.revision(), true, list(call, links, local), Set.of(), local.staying(), writes, ledger);
+        }
+        Map<String, Permission> changed = new HashMap<>();
+        Set<String> dropped = Set.of();
+        if (!last.revision().equals(local.revision())) {
+            Map<String, Permission> now = list(call, links, local);
+            now.forEach((fingerprint, permission) -> {
+                if (!permission.equals(last.permissions().get(fingerprint))) {
+                    changed.put(fingerprint, permission);
+                }
+            });
+            dropped = last.permissions().keySet().stream()
+                    .filter(fingerprint -> !now.containsKey(fingerprint))
+                    .collect(Collectors.toSet());
+        }
+        return new Offer(local.revision(), false, changed, dropped, local.staying(), writes, Set.of());
+    }
+
+    private Map<String, Permission> list(ReadPermissions call, List<Link> links, Inventory.Snapshot local) {
         MergePlan scope = new MergePlan(links, local.staying(), Set.of(), Set.of());
-        candidates(before, now).forEach(fingerprint -> add(fingerprint, scope, now, offer));
-        sent.put(call.clusterId(), now);
-        return offer;
-    }
-
-    private static Set<String> candidates(@Nullable Sent before, Sent now) {
-        if (before != null && before.scope().equals(now.scope())) {
-            return Differences.between(before.from().permissions(), now.from().permissions());
-        }
-        Set<String> all = new HashSet<>(now.from().permissions().keySet());
-        all.addAll(now.covered().keySet());
-        return all;
-    }
-
-    private static void add(String fingerprint, MergePlan scope, Sent now, Offer offer) {
-        Permission own = now.from().permissions().get(fingerprint);
-        if (own == null || scope.covering(own.entry()).isEmpty()) {
-            if (now.covered().remove(fingerprint) != null) {
-                offer.dropped().add(fingerprint);
+        Map<String, Permission> covered = new HashMap<>();
+        local.permissions().forEach((fingerprint, permission) -> {
+            if (!scope.covering(permission.entry()).isEmpty()) {
+                covered.put(fingerprint, call.inTheClear() ? permission.withoutSecret() : permission);
             }
-            return;
-        }
-        Permission offered = now.inTheClear() ? own.withoutSecret() : own;
-        if (!offered.equals(now.covered().put(fingerprint, offered))) {
-            offer.changed().put(fingerprint, offered);
-        }
+        });
+        sent.put(call.clusterId(), new Sent(local.revision(), call.inTheClear(), covered));
+        return covered;
     }
 }

@@ -11,7 +11,6 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
-import io.twinlog.core.permissions.Differences;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Update;
@@ -51,23 +50,12 @@ final class PeerPermissions {
     private final ReentrantLock running = new ReentrantLock();
     private final Map<String, Permission> theirs = new HashMap<>();
     private final Set<String> theirLedger = new HashSet<>();
-
-    /** What only the standby has, by fingerprint. */
-    private final Map<String, String> leftovers = new TreeMap<>();
-
-    private final Map<String, AccessEntry> keyless = new TreeMap<>();
     private @Nullable UUID received;
-
-    /** The last round, if it ran to its end. The next looks only at what has changed since. */
-    private @Nullable Round settled;
-
+    private List<Object> settled = List.of();
     private long settledNanos;
     private volatile @Nullable UUID merged;
     private volatile List<Problem> problems = List.of();
     private volatile boolean keepsNoStamps;
-
-    /** @param terms all that decides a merge besides the permissions themselves */
-    private record Round(List<?> terms, MergePlan plan, Map<String, Permission> ours, boolean refused) {}
 
     PeerPermissions(
             Broker broker,
@@ -121,73 +109,26 @@ final class PeerPermissions {
     }
 
     private void merge() {
-        Round last = settled;
-        settled = null;
         Offers.Offer offer = fetch();
         Inventory.Snapshot local = inventory.current();
+        List<Object> inputs = List.of(offer.revision(), local.revision());
+        if (!offer.whole()
+                && inputs.equals(settled)
+                && (problems.isEmpty() || System.nanoTime() - settledNanos < RETRY_NANOS)) {
+            return;
+        }
+        settled = List.of();
         List<Link> links = Permissions.linksWith(local.view(), clusterId);
         Set<String> staying = new HashSet<>(local.staying());
         staying.addAll(offer.staying());
-        List<?> terms = List.of(
-                links.stream()
-                        .map(link -> List.of(link.spec(), link.phase().mirrors()))
-                        .toList(),
-                staying,
-                offer.writes());
-        if (last == null || offer.whole() || !last.terms().equals(terms)) {
-            mergeAll(terms, plan(links, staying, offer, local), local);
-        } else {
-            Set<String> changed = Differences.between(last.ours(), local.permissions());
-            changed.addAll(offer.changed().keySet());
-            changed.addAll(offer.dropped());
-            if (changed.isEmpty() && !(last.refused() && System.nanoTime() - settledNanos >= RETRY_NANOS)) {
-                settled = new Round(terms, last.plan(), local.permissions(), last.refused());
-            } else if (last.refused()) {
-                mergeAll(terms, last.plan(), local);
-            } else {
-                merge(terms, last.plan(), local, changed);
-            }
-        }
-        merged = offer.revision();
-    }
-
-    private MergePlan plan(List<Link> links, Set<String> staying, Offers.Offer offer, Inventory.Snapshot local) {
         Set<String> ledger = new HashSet<>(theirLedger);
         ledger.addAll(LocalAccess.ledger(local.view(), links));
-        return new MergePlan(links, staying, offer.writes(), ledger);
-    }
-
-    private void mergeAll(List<?> terms, MergePlan plan, Inventory.Snapshot local) {
-        leftovers.clear();
-        keyless.clear();
-        Set<String> all = new HashSet<>(local.permissions().keySet());
-        all.addAll(theirs.keySet());
-        merge(terms, plan, local, all);
-    }
-
-    private void merge(List<?> terms, MergePlan plan, Inventory.Snapshot local, Set<String> fingerprints) {
-        Map<String, Permission> ours = only(fingerprints, local.permissions());
-        Map<String, Permission> others = only(fingerprints, theirs);
-        Map<String, String> refused = apply(plan.between(ours, others));
-        fingerprints.forEach(fingerprint -> {
-            leftovers.remove(fingerprint);
-            keyless.remove(fingerprint);
-        });
-        leftovers.putAll(plan.onlyOnStandby(ours, others));
-        others.forEach((fingerprint, permission) -> {
-            if (permission.lacksSecret()
-                    && plan.covering(permission.entry()).stream()
-                            .anyMatch(link -> link.phase().mirrors())) {
-                keyless.put(fingerprint, permission.entry());
-            }
-        });
-        problems = problems(local, refused);
-        settled = new Round(terms, plan, local.permissions(), !refused.isEmpty());
+        MergePlan plan = new MergePlan(links, staying, offer.writes(), ledger);
+        Map<String, String> refused = apply(plan.between(local.permissions(), theirs));
+        problems = problems(plan, local, refused);
+        settled = inputs;
         settledNanos = System.nanoTime();
-    }
-
-    private static Map<String, Permission> only(Set<String> fingerprints, Map<String, Permission> all) {
-        return fingerprints.stream().filter(all::containsKey).collect(Collectors.toMap(key -> key, all::get));
+        merged = offer.revision();
     }
 
     private Offers.Offer fetch() {
@@ -237,23 +178,30 @@ final class PeerPermissions {
         return refused;
     }
 
-    private List<Problem> problems(Inventory.Snapshot local, Map<String, String> refused) {
+    private List<Problem> problems(MergePlan plan, Inventory.Snapshot local, Map<String, String> refused) {
         List<Problem> found = new ArrayList<>();
         if (!refused.isEmpty()) {
             found.add(AccessProblems.refused(refused));
         }
+        List<AccessEntry> keyless = theirs.values().stream()
+                .filter(Permission::lacksSecret)
+                .map(Permission::entry)
+                .filter(entry -> plan.covering(entry).stream()
+                        .anyMatch(link -> link.phase().mirrors()))
+                .toList();
         if (!keyless.isEmpty()) {
             found.add(AccessProblems.keysWithheld(
-                    List.copyOf(keyless.values()),
-                    keyless.keySet().stream()
-                            .map(local.permissions()::get)
+                    keyless,
+                    keyless.stream()
+                            .map(entry -> local.permissions().get(entry.fingerprint()))
                             .anyMatch(ours -> ours == null || !ours.exists())));
         }
+        List<String> leftovers = plan.onlyOnStandby(local.permissions(), theirs);
         if (!leftovers.isEmpty()) {
             found.add(new Problem(
                     "access-differs",
                     false,
-                    "Only the standby has " + Names.some(leftovers.values())
+                    "Only the standby has " + Names.some(leftovers)
                             + ", from before the link. A flip would give them to both clusters.",
                     "Delete them on the standby, or exclude their principals from the link."));
         }

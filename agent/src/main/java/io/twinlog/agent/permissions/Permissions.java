@@ -55,7 +55,6 @@ public final class Permissions implements Component {
         broker.calls().serveOnDriver(Ownership.ListPermissions.class, Access.READ, (call, caller) -> list(call));
         broker.health().register(this::report);
         new NewPasswords(broker, this).register();
-        new WideningGrants(broker, inventory).register();
     }
 
     @Override

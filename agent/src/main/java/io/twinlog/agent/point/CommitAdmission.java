@@ -66,7 +66,7 @@ final class CommitAdmission {
             return false;
         }
         List<CompletableFuture<OffsetOwners>> asked = partitions.stream()
-                .filter(Coordinator::isOffsets)
+                .filter(partition -> Coordinator.isOffsets(partition) && view.protocol() >= RecoveryPoints.PROTOCOL)
                 .map(log -> broker.network()
                         .call(
                                 new Address.Broker(OffsetAdmission.leaderOf(view, Shadow.OFFSETS, log.partition())),

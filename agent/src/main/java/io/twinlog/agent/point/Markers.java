@@ -158,9 +158,7 @@ final class Markers {
     private Passage passage(UUID id) {
         for (Link link : broker.view().links()) {
             if (link.spec().id().equals(id) && !isRetired(link)) {
-                if (!broker.service(Leases.class).holds(link)
-                        || link.at().equals(finalPoints.get(id))
-                        || link.state().offered()) {
+                if (!broker.service(Leases.class).holds(link) || link.at().equals(finalPoints.get(id))) {
                     return Passage.NONE;
                 }
                 return link.phase() == Phase.FENCED ? Passage.COMMITS : Passage.ALL;

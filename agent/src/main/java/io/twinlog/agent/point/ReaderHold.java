@@ -2,6 +2,7 @@ package io.twinlog.agent.point;
 
 import java.io.IOException;
 import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.storage.internals.log.FetchDataInfo;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
@@ -34,9 +35,18 @@ record ReaderHold(ReplicaCoverage coverage) {
 
     FetchDataInfo read(UnifiedLog log, FetchDataInfo read) throws IOException {
         long cut = coverage.readable(log).cutOffset();
-        return cut == Long.MAX_VALUE || read.records.sizeInBytes() == 0
-                ? read
-                : Reads.below(read, coverage.replica(log).bound(cut));
+        if (cut == Long.MAX_VALUE || !(read.records instanceof FileRecords records)) {
+            return read;
+        }
+        LogOffsetMetadata start = read.fetchOffsetMetadata;
+        LogOffsetMetadata end = coverage.replica(log).bound(cut);
+        if (start.messageOffset < cut && start.onOlderSegment(end)) {
+            return read;
+        }
+        int bytes = start.messageOffset < cut && start.onSameSegment(end) ? end.positionDiff(start) : 0;
+        return bytes > 0
+                ? new FetchDataInfo(start, records.slice(0, bytes), read.firstEntryIncomplete, read.abortedTransactions)
+                : new FetchDataInfo(start, MemoryRecords.EMPTY);
     }
 
     void seek(UnifiedLog log, long timestamp, OffsetResultHolder found) {

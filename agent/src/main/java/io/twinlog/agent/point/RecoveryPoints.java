@@ -13,13 +13,14 @@ import org.apache.kafka.image.MetadataDelta;
 
 /** Keeps transactions whole across a cut: takes recovery points on the writer, and honours them on the standby. */
 public final class RecoveryPoints implements Component {
+    /** Since this protocol the standby finds points by itself, and group coordinators tell whose offsets a transaction holds. */
+    static final int PROTOCOL = 2;
+
     private final Markers markers;
-    private final Admission admission;
     private final WriterPoints writer;
     private final ReplicaCoverage coverage;
     private final StandbyPoints standby;
     private final BrokerBeats beats;
-    private final CopyReceipts receipts;
 
     public RecoveryPoints(Broker broker) {
         Coordinator coordinator = new Coordinator(broker);
@@ -27,7 +28,6 @@ public final class RecoveryPoints implements Component {
         markers = new Markers(broker, coordinator, decided);
         writer = new WriterPoints(broker);
         coverage = new ReplicaCoverage(broker);
-        receipts = new CopyReceipts(broker, coverage);
         SafeEffects effects = new SafeEffects(broker);
         standby = new StandbyPoints(broker, coverage, effects);
         beats = new BrokerBeats(broker, coordinator, decided, coverage, effects);
@@ -36,11 +36,12 @@ public final class RecoveryPoints implements Component {
         new LeaderCalls(broker, coverage).serve();
         new MarkerFence(broker).install();
         new OffsetAdmission(broker).install();
-        admission = new Admission(broker, coordinator);
+        Admission admission = new Admission(broker, coordinator);
         new CommitAdmission(broker, admission).install();
         broker.provide(Coverage.class, coverage);
         broker.provide(Effects.class, effects);
         broker.provide(TransactionOwners.class, admission);
+        PointHooks.install(markers, admission, new ReaderHold(coverage));
     }
 
     /** To call on the standby's driver, and it blocks. Each linked partition's lag in time, by topic and index. */
@@ -48,14 +49,8 @@ public final class RecoveryPoints implements Component {
         return standby.lags(link);
     }
 
-    public CopyReceipts receipts() {
-        return receipts;
-    }
-
     @Override
     public void start() {
-        // Not sooner: Kafka's metadata log is read through these hooks too, while the other components are being made.
-        PointHooks.install(markers, admission, new ReaderHold(coverage));
         coverage.start();
     }
 

@@ -77,11 +77,6 @@ final class ReplicaCoverage implements Coverage {
     }
 
     @Override
-    public boolean hasJoined(Link link, PartitionId partition) {
-        return point(link).mark(partition) != null;
-    }
-
-    @Override
     public boolean coversCommit(Link link, PartitionId shadow, long producerId, long offset, int leaderEpoch) {
         return point(link).markOfLane(shadow, producerId).covers(offset, leaderEpoch);
     }

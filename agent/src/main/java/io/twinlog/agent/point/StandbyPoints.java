@@ -7,9 +7,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
 import io.twinlog.core.beat.BeatFollower;
 import io.twinlog.core.beat.KeptUntil;
-import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.FirstCopyCalls;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.NoAnswer;
@@ -19,7 +17,6 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Layout;
-import io.twinlog.core.point.PointCalls.HurryPoint;
 import io.twinlog.core.point.PointCalls.LogEnds;
 import io.twinlog.core.point.PointFollower;
 import io.twinlog.core.point.Standby;
@@ -82,23 +79,8 @@ final class StandbyPoints {
                         Access.NODE,
                         (call, caller) -> CompletableFuture.supplyAsync(
                                 () -> keptUntil(broker.view().chosen(call.link())), loop));
-        broker.calls()
-                .serveOnDriverAsync(
-                        Steps.MeasureLag.class,
-                        Access.NODE,
-                        (call, caller) -> step(
-                                call.link(),
-                                each -> CompletableFuture.completedFuture(new Steps.Lag(each.beats.worstLagMs()))));
-        broker.calls().serve(HurryPoint.class, Access.NODE, (call, caller) -> hurry(call.link()));
         broker.health().register(this::report);
         loop.schedule(LOG_INTERVAL, this::logStages);
-    }
-
-    private Done hurry(String link) {
-        loop.execute(() -> following.values().stream()
-                .filter(each -> each.last.name().equals(link))
-                .forEach(each -> each.points.hurry()));
-        return Done.DONE;
     }
 
     private void logStages() {
@@ -150,9 +132,6 @@ final class StandbyPoints {
 
     private KeptUntil keptUntil(Link link) {
         Following now = following.get(link.spec().id());
-        if (now != null && now.beats.hasShrunk()) {
-            return KeptUntil.SHRUNK;
-        }
         if (now != null) {
             effects.keptUntil(now.last, now.beats.keptUntilNanos());
         }
@@ -171,7 +150,7 @@ final class StandbyPoints {
                 .orTimeout(STEP_LIMIT.toNanos(), TimeUnit.NANOSECONDS));
     }
 
-    private <R> CompletableFuture<R> step(LinkVersion at, Function<Following, CompletableFuture<R>> action)
+    private CompletableFuture<Done> step(LinkVersion at, Function<Following, CompletableFuture<Done>> action)
             throws InterruptedException {
         Link link = broker.awaitLink(at);
         return CompletableFuture.supplyAsync(
@@ -189,12 +168,6 @@ final class StandbyPoints {
 
     private CompletableFuture<Done> firstPoint(Following each) {
         PointFollower follower = each.points;
-        Set<UUID> slow = follower.firstCopies();
-        if (!slow.isEmpty() && broker.protocolWith(each.last) >= ProtocolVersion.FOURTH) {
-            broker.network()
-                    .call(Address.peer(each.last.spec()), new FirstCopyCalls.FindPlainTopics(slow), STEP_LIMIT)
-                    .thenAcceptAsync(plain -> follower.goOnWithout(plain.topics()), loop);
-        }
         CompletableFuture<Done> first =
                 follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
         loop.schedule(
@@ -348,6 +321,11 @@ final class StandbyPoints {
         @Override
         public StoredPoint stored() {
             return coverage.point(last);
+        }
+
+        @Override
+        public boolean isUpToDate() {
+            return broker.view().protocol() >= RecoveryPoints.PROTOCOL;
         }
 
         @Override

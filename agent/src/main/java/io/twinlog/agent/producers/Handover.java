@@ -55,7 +55,6 @@ public final class Handover implements Component {
         new ReturningProducers(broker, this).register();
         broker.provide(Owners.class, new Owners(broker));
         broker.health().register(this::report);
-        SharedIds.serve(broker);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
             Terms terms = new Terms(call.lossy(), call.abortedProducers(), call.keepsTransactions());

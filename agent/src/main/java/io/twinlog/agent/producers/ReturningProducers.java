@@ -54,15 +54,11 @@ final class ReturningProducers {
     private final Handover handover;
     private final DoubtfulCommits doubtful;
     private final StoredRenewals stored;
-    private final LateTakeOvers lateTakeOvers;
     /** By transactional ID, until a new instance starts here. An entry tells of its renewal only until it is used. */
     private final Recent<String, Renewal> renewed = new Recent<>(MAX_REMEMBERED);
 
     /** Those that have aborted, with the links' generations at the time. After another flip they must abort again. */
     private final Recent<Identity, List<Integer>> aborted = new Recent<>(MAX_REMEMBERED);
-
-    /** Those whose commit was refused, until they abort. */
-    private final Recent<Identity, Boolean> refused = new Recent<>(MAX_REMEMBERED);
 
     /** By transactional ID, the producer ID that was given back. The lost records may hold later epochs of it. */
     private final Recent<String, Long> restored = new Recent<>(MAX_REMEMBERED);
@@ -81,7 +77,6 @@ final class ReturningProducers {
         this.handover = handover;
         doubtful = new DoubtfulCommits(broker);
         stored = new StoredRenewals(broker);
-        lateTakeOvers = new LateTakeOvers(broker);
     }
 
     void register() {
@@ -222,26 +217,14 @@ final class ReturningProducers {
         }
         boolean givesIdentity = request.header().apiVersion() >= END_GIVES_IDENTITY;
         if (end.committed()) {
-            return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : refuseCommit(request, asked));
+            return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : AbortableErrors.lostIdentity(request));
         }
-        refused.remove(Identity.of(asked));
         if (givesIdentity) {
             int timeoutMs = entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs();
             return renew(request, asked, entry, Math.min(longestTimeoutMs(), timeoutMs));
         }
         aborted.put(Identity.of(asked), generations());
         return give(request, -1, (short) -1);
-    }
-
-    /**
-     * Flink repeats a commit at each restart and never aborts it. It gives up on "fenced", and on the error of other
-     * libraries, but would restart for ever on that of Java before 4.0.
-     */
-    private Errors refuseCommit(Request request, TransactionRequest asked) {
-        Errors error = AbortableErrors.lostIdentity(request);
-        return error == Errors.INVALID_PRODUCER_ID_MAPPING && refused.put(Identity.of(asked), true) != null
-                ? AbortableErrors.fenced(request)
-                : error;
     }
 
     /**
@@ -296,15 +279,7 @@ final class ReturningProducers {
                 && entry.id().isIdle()
                 && (asked.producerId() < 0
                         || (same && asked.producerEpoch() == entry.id().producerEpoch()));
-        return (outranks || starts)
-                && isAuthorized(request, asked)
-                && (outranks ? admitSuccessor(request, asked, entry) : mustAbort(request, asked, entry));
-    }
-
-    /** It had taken the ID over in records that a failover lost, and the instance before it has gone on here. */
-    private boolean admitSuccessor(Request request, TransactionRequest asked, Entry entry) {
-        lateTakeOvers.note(promoted(), asked.id());
-        return mustAbort(request, asked, entry);
+        return (outranks || starts) && isAuthorized(request, asked) && mustAbort(request, asked, entry);
     }
 
     private List<Integer> generations() {
@@ -383,7 +358,7 @@ final class ReturningProducers {
             return false;
         }
         if (last.isOutrankedBy(asked.producerId(), asked.producerEpoch(), entry.id())) {
-            return admitSuccessor(request, asked, entry);
+            return mustAbort(request, asked, entry);
         }
         boolean renews = request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID
                 || (request.body().data() instanceof EndTxnRequestData end && !end.committed());

@@ -4,8 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
-import io.twinlog.agent.source.LostTails;
-import io.twinlog.core.link.Cuts;
+import io.twinlog.agent.mirror.LostTails;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -57,11 +56,11 @@ public final class SequenceGaps implements Component {
     /** Where a client other than Java's had a batch refused, and those behind it may already be on their way. */
     private final Recent<Lane, Boolean> refused = new Recent<>(MAX_REMEMBERED);
     /** Where the refusal in the making stands for "out of order", which Kafka would log with a stack trace. */
-    private final Recent<Attempt, Boolean> outOfOrder = new Recent<>(MAX_REMEMBERED);
+    private final Recent<Lane, Boolean> outOfOrder = new Recent<>(MAX_REMEMBERED);
     /** On a new connection, the client starts again from its first batch. */
     private final Recent<String, Boolean> toClose = new Recent<>(MAX_REMEMBERED);
 
-    /** The batches that were refused once, to see whether they come first. */
+    /** The batches of unknown Java producers that were refused once, to see whether they come first. */
     private final Recent<Batch, Boolean> deferred = new Recent<>(MAX_REMEMBERED);
 
     /** By producer ID, the other clients' transactional writes. Another thread appends them, once they are verified. */
@@ -70,9 +69,6 @@ public final class SequenceGaps implements Component {
     private volatile long promotedNanos = System.nanoTime();
 
     private record Lane(String connection, TopicPartition partition) {}
-
-    /** Earlier writes to the same partition may still be waiting for the standby. */
-    private record Attempt(Lane lane, int correlationId) {}
 
     private record Batch(TopicPartition partition, int generation, long producerId, short epoch, int firstSequence) {}
 
@@ -161,20 +157,13 @@ public final class SequenceGaps implements Component {
             if (deferred.put(batch, true) != null) {
                 return true;
             }
-        } else if (isJava(client) || (!unknown && isPastEveryLoss(link, partition, last))) {
+        } else if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
             checkLossIsFinal(link, partition);
-            outOfOrder.put(new Attempt(lane, client.correlationId()), true);
-        } else if (!isLibrdkafka(client) || deferred.put(batch, true) != null) {
-            // A success makes librdkafka report all earlier batches as stored. Refused once, it sends its first again.
+            outOfOrder.put(lane, true);
+        } else {
             return true;
         }
         throw new NotLeaderOrFollowerException("An earlier batch must come first.");
-    }
-
-    /** A switchover loses nothing, so a producer that wrote in the generation before one has no gap to cross either. */
-    private boolean isPastEveryLoss(Link link, TopicPartition partition, ProducerStateEntry last) {
-        boolean lossy = broker.view().cuts(link).map(Cuts::lossy).orElse(true);
-        return bandAt(partition, last.lastDataOffset()) >= link.generation() - (lossy ? 0 : 1);
     }
 
     /** Told "out of order" here, librdkafka would renumber the refused batches too, of which one may be stored. */
@@ -197,11 +186,6 @@ public final class SequenceGaps implements Component {
 
     static int bandAt(UnifiedLog log, long offset) {
         return EpochBands.bandOf(log.leaderEpochCache().epochForOffset(offset).orElse(-1));
-    }
-
-    /** A refusal is noted as its answer is sent, and such a client's next batch must not be read before that. */
-    public static boolean dependsOnRefusals(RequestContext client) {
-        return !isJava(client);
     }
 
     public static boolean isJava(RequestContext client) {
@@ -259,7 +243,7 @@ public final class SequenceGaps implements Component {
         if (!isJava(client)) {
             refused.put(lane, true);
         }
-        if (outOfOrder.remove(new Attempt(lane, client.correlationId())) != null) {
+        if (outOfOrder.remove(lane) != null) {
             answer.setErrorCode(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
         }
     }

@@ -43,10 +43,6 @@ final class ShadowedIds {
 
     /** Returns the first offset not read. */
     synchronized long catchUp() {
-        if (!tail.exists()) {
-            // A link's first writer that takes a handover back has never had one.
-            return 0;
-        }
         while (true) {
             LogTail.Chunk chunk = tail.next(Duration.ZERO);
             if (chunk.restarted()) {

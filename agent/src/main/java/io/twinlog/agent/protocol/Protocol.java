@@ -6,7 +6,6 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LeaseTimes;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
@@ -18,7 +17,9 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
+import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.Driver;
+import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.link.Cuts;
@@ -58,10 +59,6 @@ public final class Protocol implements Component {
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
         broker.provide(LeaseTimes.class, link -> leases.left(link.spec().id(), link.generation()));
         broker.calls().serveAsync(LeaseCalls.AskStandby.class, Access.NODE, (ask, caller) -> leases.grant(ask));
-        broker.calls().serve(LeaseCalls.ConfirmLease.class, Access.NODE, (call, caller) -> leases.confirm(call));
-        LeasedProtections protections = new LeasedProtections(leases, driver);
-        broker.provide(Protections.class, protections);
-        broker.health().register(protections::report);
         driver.serveOn(this::serve);
     }
 
@@ -101,11 +98,13 @@ public final class Protocol implements Component {
         }
     }
 
-    /** Many calls are first made in a flip, where each would wait for its types to be inspected. */
+    /** Most steps are first called in a flip, where each would wait for its types to be inspected. */
     private void prepareCodecs() {
         for (Class<?> call : broker.calls().served()) {
-            Json.prepare(Json.BINARY, call);
-            Json.prepare(Json.BINARY, Reply.answerType(call));
+            if (call.getEnclosingClass() == Steps.class || call.getEnclosingClass() == DriverCalls.class) {
+                Json.prepare(Json.BINARY, call);
+                Json.prepare(Json.BINARY, Reply.answerType(call));
+            }
         }
         List.of(Cuts.class, Event.class).forEach(stored -> Json.prepare(Json.TEXT, stored));
     }

@@ -6,6 +6,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
@@ -17,14 +18,14 @@ import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeClusterResponse;
 
@@ -59,7 +60,7 @@ final class FreshConnections {
         List<Certificate> presented = new ArrayList<>();
         CompletableFuture<Optional<Problem>> witness = aside(() -> tryWitness(link, presented));
         List<CompletableFuture<Optional<Problem>>> tries = new ArrayList<>(List.of(witness));
-        due(link).forEach((id, address) -> tries.add(aside(() -> tryBroker(link, id, address))));
+        due(link).forEach(other -> tries.add(aside(() -> tryBroker(link, other))));
         return new Outcome(
                 Futures.await(Futures.all(tries)).stream()
                         .flatMap(Optional::stream)
@@ -72,26 +73,38 @@ final class FreshConnections {
     }
 
     /** The driver tries every address. The others take them in turn, which shows a stale login of their own. */
-    private Map<Integer, Endpoint> due(LinkSpec link) {
-        Map<Integer, Endpoint> all = new TreeMap<>(broker.network().peerBrokers(Address.peer(link)));
-        List<Integer> ids = List.copyOf(all.keySet());
+    private List<DescribeClusterBroker> due(LinkSpec link) {
+        List<DescribeClusterBroker> all;
+        try {
+            all = List.copyOf(broker.network()
+                    .peer(Address.peer(link))
+                    .withBroker(
+                            TIMEOUT,
+                            to -> broker.network()
+                                    .peerConnections()
+                                    .with(to, TIMEOUT, connection -> describe(connection, link)))
+                    .brokers());
+        } catch (NoAnswer | Refusal e) {
+            return List.of();
+        }
         int next = ++turn;
-        all.entrySet()
-                .removeIf(other -> !broker.isDriver()
-                        && !failing.contains(other.getValue())
-                        && !other.getKey().equals(ids.get(Math.floorMod(next, ids.size()))));
-        return all;
+        return all.stream()
+                .filter(other -> broker.isDriver()
+                        || failing.contains(address(other))
+                        || other.equals(all.get(Math.floorMod(next, all.size()))))
+                .toList();
     }
 
-    private Optional<Problem> tryBroker(LinkSpec link, int id, Endpoint address) {
+    private Optional<Problem> tryBroker(LinkSpec link, DescribeClusterBroker other) {
+        Endpoint address = address(other);
         Optional<String> failure = hiddenFailure(
                 () -> {
                     try (KafkaConnection connection = KafkaConnection.open(
                             address, broker.network().peerConnections().dialer(), TIMEOUT)) {
-                        checkCluster(connection, link);
+                        describe(connection, link);
                     }
                 },
-                () -> broker.network().await(Address.peer(link), new GreetBroker(id), TIMEOUT));
+                () -> broker.network().await(Address.peer(link), new GreetBroker(other.brokerId()), TIMEOUT));
         if (failure.isPresent()) {
             failing.add(address);
         } else {
@@ -100,7 +113,7 @@ final class FreshConnections {
         return failure.map(reason -> new Problem(
                 "cannot-connect",
                 true,
-                "A new connection to the other cluster's broker " + id + " at " + address
+                "A new connection to the other cluster's broker " + other.brokerId() + " at " + address
                         + " fails, although that broker is up: " + reason.replaceFirst("\\.$", "") + ".",
                 "Correct its advertised.listeners, the firewall, or the peer.* settings of cluster "
                         + broker.clusterId() + "."));
@@ -137,13 +150,16 @@ final class FreshConnections {
         }
     }
 
-    private static void checkCluster(KafkaConnection connection, LinkSpec link) {
+    private static DescribeClusterResponseData describe(KafkaConnection connection, LinkSpec link) {
         var request = new DescribeClusterRequest(new DescribeClusterRequestData(), (short) 1);
-        String id = ((DescribeClusterResponse) connection.exchange(request, TIMEOUT))
-                .data()
-                .clusterId();
-        if (!id.equals(link.peerClusterId())) {
-            throw new NoAnswer("cluster " + id + " answers there");
+        DescribeClusterResponseData cluster = ((DescribeClusterResponse) connection.exchange(request, TIMEOUT)).data();
+        if (!cluster.clusterId().equals(link.peerClusterId())) {
+            throw new NoAnswer("cluster " + cluster.clusterId() + " answers there");
         }
+        return cluster;
+    }
+
+    private static Endpoint address(DescribeClusterBroker other) {
+        return new Endpoint(other.host(), other.port());
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.readiness;
 
-import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.core.link.Link;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import kafka.server.KafkaConfig;
+import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class LocalTerms {
     private static final Pattern OF_LISTENER =
             Pattern.compile("(ssl|sasl|principal)\\..*|max\\.connections|max\\.connection\\.creation\\.rate");
+    private static final Pattern PLAIN_USER = Pattern.compile("\\suser_([^\\s=\"]+)\\s*=");
     private static final String CLIENT_AUTH = "ssl.client.auth";
     private static final String MECHANISMS = "sasl.enabled.mechanisms";
 
     private final Broker broker;
     private final Stores stores;
     private final Listeners listeners;
-    private final PlainUsers plainUsers = new PlainUsers();
 
     LocalTerms(Broker broker, Stores stores) {
         this.broker = broker;
@@ -56,15 +56,7 @@ final class LocalTerms {
                 byListener.put(name, ofListener(config, name, protocol));
             }
         });
-        Map<String, Map<String, String>> passwords = new TreeMap<>();
-        if (!Agent.settings().inTheClear(link.spec().peerBootstrap())) {
-            listeners
-                    .following(link)
-                    .forEach(name -> passwords.put(
-                            name,
-                            plainUsers.hashes(settingsOf(name), link.spec().id())));
-        }
-        return new Terms(features, settings, byListener, listeners.following(link), passwords);
+        return new Terms(features, settings, byListener, listeners.following(link));
     }
 
     /** Of the listeners that this broker has registered. */
@@ -108,7 +100,7 @@ final class LocalTerms {
     }
 
     /** Each mechanism may have its own value of a login setting. */
-    private void addMechanisms(Map<String, String> terms, Map<String, Object> values) {
+    private static void addMechanisms(Map<String, String> terms, Map<String, Object> values) {
         List<String> shared = terms.keySet().stream()
                 .filter(key -> key.startsWith("sasl.") && !key.equals(MECHANISMS))
                 .toList();
@@ -122,8 +114,14 @@ final class LocalTerms {
             }
         }
         shared.forEach(terms::remove);
-        if (values.get("plain.sasl.jaas.config") != null) {
-            terms.put(SettingRule.PLAIN_USERS, String.join(",", plainUsers.names(values)));
+        if (values.get("plain.sasl.jaas.config") instanceof Password logins) {
+            terms.put(
+                    SettingRule.PLAIN_USERS,
+                    PLAIN_USER
+                            .matcher(logins.value().replaceAll("\"(\\\\.|[^\"\\\\])*+\"", ""))
+                            .results()
+                            .map(user -> user.group(1))
+                            .collect(Collectors.joining(",")));
         }
     }
 

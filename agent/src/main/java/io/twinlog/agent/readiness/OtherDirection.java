@@ -34,8 +34,6 @@ public final class OtherDirection implements Component {
     private final Likeness likeness;
     private final WayBack wayBack;
     private final FreshConnections connections;
-    private final OwnPrincipals ownPrincipals;
-    private final FollowingAddresses followingAddresses;
     private final Map<LinkSpec, FreshConnections.Outcome> outcomes = new ConcurrentHashMap<>();
     private final Map<LinkSpec, Long> dueNanos = new HashMap<>();
     private volatile Map<String, List<Certificate>> presented = Map.of();
@@ -46,8 +44,6 @@ public final class OtherDirection implements Component {
         likeness = new Likeness(broker, terms);
         wayBack = new WayBack(broker);
         connections = new FreshConnections(broker);
-        ownPrincipals = new OwnPrincipals(broker);
-        followingAddresses = new FollowingAddresses(broker);
         broker.health().register(this::report);
     }
 
@@ -56,17 +52,8 @@ public final class OtherDirection implements Component {
         broker.threads().repeat("likeness", PAUSE, () -> {
             likeness.refresh(links());
             wayBack.refresh(links());
-            ownPrincipals.refresh(linksOfLatest());
         });
         broker.threads().repeat("fresh-connections", PAUSE, this::tryConnections);
-        broker.threads()
-                .repeat("following-addresses", CONNECT_EVERY, () -> followingAddresses.refresh(linksOfLatest()));
-    }
-
-    private List<Link> linksOfLatest() {
-        return links().stream()
-                .filter(link -> broker.protocolWith(link) >= ProtocolVersion.FOURTH)
-                .toList();
     }
 
     /** A peer with an earlier release refuses the calls, which leaves nothing to report. */

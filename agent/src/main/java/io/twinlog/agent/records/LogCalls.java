@@ -7,7 +7,6 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
-import io.twinlog.core.link.Link;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -87,7 +86,7 @@ final class LogCalls {
         TopicIdPartition partition = own(call.topic(), call.partition());
         ReplicaManager replicas = broker.server().replicaManager();
         Partition local = replicas.getPartitionOrException(partition);
-        if (mustShowAll(call.topic()) && hidesCommitted(local)) {
+        if (broker.view().linkOfShadow(call.topic()) == null && hidesCommitted(local)) {
             throw new NoAnswer(partition.topicPartition() + " has a new leader");
         }
         long logStart = local.logStartOffset();
@@ -126,13 +125,6 @@ final class LogCalls {
             throw new NoAnswer(call.topic() + "-" + call.partition() + ": " + data.error);
         }
         return new LogBytes(lost ? new byte[0] : Batches.whole(data.records), logStart, data.highWatermark, lost);
-    }
-
-    /** A promotion must find all that receipts were given for. Otherwise a shadow's reader just reads on later. */
-    private boolean mustShowAll(String topic) {
-        Link link = broker.view().linkOfShadow(topic);
-        return link == null
-                || (!link.phase().mirrors() && link.spec().zeroLoss().selectsAny());
     }
 
     /** A new leader's high watermark starts below the old one's. With too few replicas it stays there, and must do. */

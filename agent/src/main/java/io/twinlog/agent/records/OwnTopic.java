@@ -98,9 +98,9 @@ final class OwnTopic {
                         LogCalls.TIMEOUT);
     }
 
-    /** Blocks until the entry is replicated, and returns its offset. */
+    /** Blocks until the entry is replicated, and returns its offset. Release 0.1.0 reads only a batch's first piece. */
     long append(int partition, LogCalls.Entry entry) {
-        if (entry.bytes() > MOST_SHARED_BYTES) {
+        if (entry.bytes() > MOST_SHARED_BYTES || broker.view().protocol() < 2) {
             return append(partition, List.of(entry));
         }
         try {

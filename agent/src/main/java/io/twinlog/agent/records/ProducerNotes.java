@@ -8,7 +8,6 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Producers;
 import io.twinlog.core.link.Change;
@@ -163,14 +162,14 @@ public final class ProducerNotes {
         UnifiedLog log = broker.server()
                 .replicaManager()
                 .localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));
-        var commits = new LastCommits(log, link.spec());
+        var commits = LastCommits.of(log, link.spec());
         return cache.get().metadataPerTransactionalId().values().stream()
-                .map(entry -> entry.inLock(() -> producer(entry, commits)))
+                .map(entry -> entry.inLock(() -> producer(entry, commits.getOrDefault(entry.producerId(), Map.of()))))
                 .toList();
     }
 
     /** A deposed cluster completes a commit without writing its markers, so both states count. */
-    private static Producer producer(TransactionMetadata entry, LastCommits commits) {
+    private static Producer producer(TransactionMetadata entry, Map<String, Integer> lastCommits) {
         boolean committed =
                 entry.state() == TransactionState.PREPARE_COMMIT || entry.state() == TransactionState.COMPLETE_COMMIT;
         boolean numbered = entry.clientTransactionVersion().supportsEpochBump();
@@ -181,9 +180,6 @@ public final class ProducerNotes {
                 entry.producerEpoch(),
                 committed && numbered ? entry.producerEpoch() - 1 : -1,
                 committed && !numbered,
-                commits.epochs(entry.producerId()),
-                !committed && !numbered && entry.txnStartTimestamp() > 0
-                        ? new Quarantined.Uncommitted(entry.txnStartTimestamp(), commits.times(entry.producerId()))
-                        : null);
+                lastCommits);
     }
 }

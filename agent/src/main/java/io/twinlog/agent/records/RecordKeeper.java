@@ -66,7 +66,7 @@ public final class RecordKeeper implements Component, History {
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
         broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);
         broker.threads().repeat("held", HeldRanges.EVERY, store.held::tend);
-        broker.threads().repeat("history", Trimmer.LOOK_EVERY, new Trimmer(broker, journal)::trimIfDue);
+        broker.threads().repeat("history", Trimmer.EVERY, new Trimmer(broker, journal)::trim);
     }
 
     static String key(Event event) {

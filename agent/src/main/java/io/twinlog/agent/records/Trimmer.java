@@ -14,27 +14,20 @@ import java.util.function.BiPredicate;
 
 /** Removes old events from the history, and the notes about losses of which the quarantine has nothing left. */
 final class Trimmer {
-    static final Duration LOOK_EVERY = Duration.ofSeconds(5);
-    private static final Duration EVERY = Duration.ofMinutes(10);
+    static final Duration EVERY = Duration.ofMinutes(10);
 
     private final Broker broker;
     private final Journal journal;
-    private long dueNanos = System.nanoTime();
 
     Trimmer(Broker broker, Journal journal) {
         this.broker = broker;
         this.journal = journal;
     }
 
-    /** A new driver begins at once, or one that changes often would never get to it. */
-    void trimIfDue() {
-        if (broker.isDriver() && broker.isCurrent(broker.view()) && System.nanoTime() - dueNanos >= 0) {
-            trim();
-            dueNanos = System.nanoTime() + EVERY.toNanos();
+    void trim() {
+        if (!broker.isDriver() || !broker.isCurrent(broker.view())) {
+            return;
         }
-    }
-
-    private void trim() {
         Set<List<Object>> held = new HashSet<>();
         journal.values(QuarantineStore.INDEX, Quarantined.Saved.class)
                 .forEach(saved -> held.add(List.of(saved.link(), saved.generation())));

@@ -1,9 +1,9 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.agent.links.LinkGuards;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -129,9 +129,6 @@ final class LinkSetup {
         if (!call.writer() && !paired && !sharing.isEmpty()) {
             throw new Refusal("These producers on the standby use producer IDs that the writer may have issued too: "
                     + Names.some(sharing) + "; restart them, which now gives them new IDs, and repeat the command.");
-        }
-        if (!call.writer() && !paired) {
-            producers.fenceIdle();
         }
         createCoordinatorLogs();
         return Done.DONE;

@@ -36,29 +36,15 @@ public final class LocalAccess {
             Ledger ledger,
             List<String> superUsers,
             boolean enforced,
-            @Nullable UUID revision) {
-        Listing at(@Nullable UUID later) {
-            return later == null ? this : new Listing(entries, ledger, superUsers, enforced, later);
-        }
-    }
+            @Nullable UUID revision) {}
 
     LocalAccess(Broker broker) {
         this.broker = broker;
     }
 
-    /** The same without the revision, which would change the catalog with each permission. */
-    Listing offerApart() {
-        return new Listing(null, new Ledger(List.of()), List.of(), enforced(), null);
-    }
-
-    @Nullable
-    UUID revision() {
-        return broker.service(Permissions.class).revision();
-    }
-
     /** What came through a link in the other direction is marked, or an entry revoked there would come back. */
     Listing offer(LinkView view, Link link, boolean inTheClear) {
-        UUID revision = revision();
+        UUID revision = broker.service(Permissions.class).revision();
         if (broker.protocolWith(link) >= ProtocolVersion.THIRD) {
             return new Listing(null, new Ledger(List.of()), List.of(), enforced(), revision);
         }

@@ -3,7 +3,6 @@ package io.twinlog.agent.sync;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
-import io.twinlog.agent.controller.PermissionNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
@@ -42,11 +41,8 @@ final class LocalMetadata {
     private final Broker broker;
     private volatile Seen seen;
 
-    /**
-     * @param revision changes with anything that is synced, but not with a link's phase or attachments
-     * @param topicsRevision the same without permissions
-     */
-    record Seen(LinkView view, long revision, long topicsRevision) {
+    /** @param revision changes with anything that is synced, but not with a link's phase or attachments */
+    record Seen(LinkView view, long revision) {
         MetadataImage image() {
             return view.image();
         }
@@ -54,28 +50,21 @@ final class LocalMetadata {
 
     LocalMetadata(Broker broker) {
         this.broker = broker;
-        seen = new Seen(broker.view(), 0, 0);
+        seen = new Seen(broker.view(), 0);
     }
 
     synchronized void applied(LinkView view, MetadataDelta delta) {
-        Set<ConfigResource> settings = delta.configsDelta() == null
-                ? Set.of()
-                : delta.configsDelta().changes().keySet();
-        boolean topics = delta.topicsDelta() != null
+        boolean changed = delta.topicsDelta() != null
                 || delta.clusterDelta() != null
-                || !roles(view).equals(roles(seen.view()))
-                || settings.stream().anyMatch(owner -> !owner.equals(LinkView.STATE) && !isPermission(owner));
-        boolean permissions = delta.aclsDelta() != null
+                || delta.aclsDelta() != null
                 || delta.clientQuotasDelta() != null
                 || delta.scramDelta() != null
-                || settings.stream().anyMatch(LocalMetadata::isPermission);
-        seen = new Seen(
-                view, seen.revision() + (topics || permissions ? 1 : 0), seen.topicsRevision() + (topics ? 1 : 0));
+                || !roles(view).equals(roles(seen.view()))
+                || (delta.configsDelta() != null
+                        && !Set.of(LinkView.STATE)
+                                .containsAll(delta.configsDelta().changes().keySet()));
+        seen = new Seen(view, seen.revision() + (changed ? 1 : 0));
         notifyAll();
-    }
-
-    private static boolean isPermission(ConfigResource owner) {
-        return owner.type() == ConfigResource.Type.GROUP || owner.equals(PermissionNotes.RESOURCE);
     }
 
     /** A switchover changes its link's state several times, and each catalog made anew would lengthen its pause. */
@@ -188,7 +177,7 @@ final class LocalMetadata {
                 leaders);
     }
 
-    Map<String, String> defaults(MetadataImage image) {
+    private Map<String, String> defaults(MetadataImage image) {
         Map<String, String> cluster =
                 image.configs().configMapForResource(new ConfigResource(ConfigResource.Type.BROKER, ""));
         Map<String, String> defaults = new TreeMap<>();

@@ -1,14 +1,18 @@
 package io.twinlog.agent.sync;
 
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import kafka.coordinator.transaction.TransactionCoordinator;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.coordinator.transaction.ProducerIdManager;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import org.apache.kafka.server.common.ProducerIdsBlock;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.Tuple2;
@@ -46,6 +50,19 @@ final class ProducerIdAdvice {
                 @Advice.Enter @Nullable Either<Errors, Tuple2<Object, TxnTransitMetadata>> rotated,
                 @Advice.Return(readOnly = false) Either<Errors, Tuple2<Object, TxnTransitMetadata>> result) {
             result = rotated != null ? rotated : result;
+        }
+    }
+
+    static final class Retry {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.This UnifiedLog log,
+                @Advice.Argument(1) MemoryRecords records,
+                @Advice.Argument(2) AppendOrigin origin)
+                throws IOException {
+            if (origin == AppendOrigin.CLIENT) {
+                FalseRetries.refuse(log, records);
+            }
         }
     }
 }

@@ -1,28 +1,17 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.fence.Acknowledgements;
-import io.twinlog.agent.producers.SharedIds;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
-import io.twinlog.core.call.Unsupported;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.report.Problem;
-import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -31,7 +20,6 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -47,14 +35,7 @@ final class SharedProducers {
     private final LocalMetadata metadata;
 
     /** By connection: the producer that got its ID or writes on it, if its ID is a shared one. */
-    private final Map<String, Optional<Producer>> connections = new ConcurrentHashMap<>();
-
-    /** @param writes whether it was seen writing, and not only taking its ID */
-    private record Producer(String client, long id, boolean writes) {
-        String name() {
-            return client + " (ID " + id + ")";
-        }
-    }
+    private final Map<String, Optional<String>> connections = new ConcurrentHashMap<>();
 
     /** To each broker: answers once it has applied this offset, and so issues no more shared IDs. */
     record ListSharedProducers(long metadataOffset) implements Call<Producers> {}
@@ -67,7 +48,6 @@ final class SharedProducers {
         broker.requests().before(ApiKeys.PRODUCE, this::note);
         broker.requests().after(ApiKeys.INIT_PRODUCER_ID, this::noteIssued);
         broker.calls().serve(ListSharedProducers.class, Access.NODE, (call, caller) -> list(call));
-        broker.health().register(this::reportCollisions);
         broker.threads().repeat("producers", SWEEP_PAUSE, this::forgetClosed);
     }
 
@@ -80,77 +60,23 @@ final class SharedProducers {
                 .toList();
     }
 
-    /** Blocks until no transactional producer of this cluster can use a shared ID again. */
-    void fenceIdle() {
-        TopicImage log = broker.view().image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME);
-        if (log == null) {
-            return;
-        }
-        List<SharedIds.Fenced> answers;
-        try {
-            answers = metadata.askEveryBroker(new SharedIds.FenceSharedIds());
-        } catch (Unsupported e) {
-            throw new Refusal("A broker of the standby runs an earlier release; upgrade it, and repeat the command.");
-        }
-        List<String> unfinished =
-                answers.stream().flatMap(answer -> answer.unfinished().stream()).toList();
-        if (!unfinished.isEmpty()) {
-            throw new Refusal("These transactional IDs on the standby have a transaction open under a producer ID that"
-                    + " the writer may have issued too: " + Names.some(unfinished)
-                    + "; restart their producers or let the transactions time out, and repeat the command.");
-        }
-        if (answers.stream()
-                        .flatMap(answer -> answer.done().stream())
-                        .distinct()
-                        .count()
-                < log.partitions().size()) {
-            throw new Refusal("A partition of the standby's " + Topic.TRANSACTION_STATE_TOPIC_NAME
-                    + " has no leader; start the brokers that hold it, and repeat the command.");
-        }
-    }
-
-    /** Nothing shows an idle producer without transactions, and no answer makes it take a new ID. */
-    private void reportCollisions(Link link, Health.Report report) {
-        forgetClosed();
-        List<String> names = running()
-                .filter(Producer::writes)
-                .collect(Collectors.groupingBy(Producer::id, Collectors.mapping(Producer::name, Collectors.toSet())))
-                .values()
-                .stream()
-                .filter(holders -> holders.size() > 1)
-                .flatMap(Set::stream)
-                .sorted()
-                .toList();
-        if (link.phase().takesWrites() && !names.isEmpty()) {
-            report.problems()
-                    .add(new Problem(
-                            "colliding-producers",
-                            false,
-                            "Both clusters issued the IDs of " + Names.some(names)
-                                    + " before they were linked, so their sends can fail.",
-                            "Restart one producer of each ID, which gives it a new one."));
-        }
-    }
-
-    private Stream<Producer> running() {
-        return connections.values().stream().flatMap(Optional::stream);
-    }
-
     private Producers list(ListSharedProducers call) {
         metadata.reach(call.metadataOffset());
         forgetClosed();
-        return new Producers(running().map(Producer::name).distinct().toList());
+        return new Producers(connections.values().stream()
+                .flatMap(Optional::stream)
+                .distinct()
+                .toList());
     }
 
     private boolean note(Request request) {
         String connection = request.context().connectionId();
-        Optional<Producer> known = connections.get(connection);
-        if (known == null || (known.isPresent() && !known.get().writes())) {
+        if (!connections.containsKey(connection)) {
             long id = producerId((ProduceRequest) request.body());
             if (ProducerIdRanges.isShared(id) && !mayWrite(request)) {
                 return false;
             }
-            connections.put(connection, ProducerIdRanges.isShared(id) ? describe(request, id, true) : Optional.empty());
+            connections.put(connection, ProducerIdRanges.isShared(id) ? describe(request, id) : Optional.empty());
         }
         return false;
     }
@@ -159,14 +85,14 @@ final class SharedProducers {
     private AbstractResponse noteIssued(Request request, AbstractResponse response) {
         long id = ((InitProducerIdResponse) response).data().producerId();
         if (ProducerIdRanges.isShared(id)) {
-            connections.put(request.context().connectionId(), describe(request, id, false));
+            connections.put(request.context().connectionId(), describe(request, id));
         }
         return response;
     }
 
-    private static Optional<Producer> describe(Request request, long id, boolean writes) {
-        String host = request.context().clientAddress().getHostAddress();
-        return Optional.of(new Producer("'" + request.header().clientId() + "' at " + host, id, writes));
+    private static Optional<String> describe(Request request, long id) {
+        return Optional.of("'" + request.header().clientId() + "' at "
+                + request.context().clientAddress().getHostAddress() + " (ID " + id + ")");
     }
 
     /** Otherwise a client with no rights could keep a link from being created. */

@@ -132,15 +132,6 @@ public final class TestBroker {
         return broker;
     }
 
-    /** The broker that the hooks find; null for none. */
-    public static void setRunning(Broker broker) {
-        Broker.running = broker;
-    }
-
-    public static LinkView view(MetadataImage image) {
-        return new LinkView(image, null);
-    }
-
     public static void apply(Broker broker, MetadataImage image) {
         set(broker, "view", new LinkView(image, broker.view()));
     }
@@ -202,7 +193,7 @@ public final class TestBroker {
         set(apis, "requestChannel", channel);
         set(apis, "txnCoordinator", coordinator);
         set(broker, "requests", new Requests(apis, broker.calls()));
-        Broker.running = broker;
+        BrokerHooks.broker = broker;
     }
 
     /** The step of a shutdown that comes before Kafka closes anything. */
@@ -211,7 +202,7 @@ public final class TestBroker {
     }
 
     public void stop() throws InterruptedException, IOException {
-        Broker.running = null;
+        BrokerHooks.broker = null;
         // The tests run their fetchers by hand, and Kafka would wait for those threads to end.
         replicas.replicaFetcherManager().fetcherThreadMap().clear();
         replicas.replicaAlterLogDirsManager().fetcherThreadMap().clear();

@@ -4,9 +4,9 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.broker.BrokerHooks;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.TestBroker;
-import io.twinlog.agent.start.BrokerHooks;
 import io.twinlog.core.link.NameFilter;
 import java.io.File;
 import java.net.URL;

@@ -10,13 +10,9 @@ public final class MirroringHooks {
 
     /** Takes a class's name, with slashes, and its bytes. */
     public static BiFunction<String, byte[], byte[]> without(Set<String> left) {
-        Weaver weaver = new Weaver(
-                Stream.of(Hook.values())
-                        .filter(hook -> hook.advice.matches(
-                                        ".*\\.(MirrorAdvice|Abort\\w+Advice|SequenceAdvice|\\w+RetryAdvice)\\b.*")
-                                && !left.contains(hook.name()))
-                        .toList(),
-                AssertionError::new);
+        Weaver weaver = new Weaver(Stream.of(Hook.values())
+                .filter(hook -> hook.advice.matches(".*\\.mirror\\.(Mirror|Abort).*") && !left.contains(hook.name()))
+                .toList());
         return (name, bytes) -> {
             byte[] woven = weaver.transform(null, name, null, null, bytes);
             return woven == null ? bytes : woven;

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.TestBroker;
-import io.twinlog.agent.replica.Absences;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.store.Json;
@@ -141,7 +140,7 @@ class FollowersTest extends WithBroker {
     private void follow(String cleanup) throws Exception {
         node = new TestBroker(folder, Map.of("cleanup.policy", cleanup));
         node.see(LINK, Map.of());
-        MirrorHooks.mirror = mirror();
+        MirrorHooks.mirror = new Mirror(node.broker);
         partition = node.host(TestBroker.ledBy(LEADER, EPOCH));
         log = partition.localLogOrException();
         log.appendAsFollower(batch(END - 1, 0, "old"), EPOCH);

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The real mirroring code over real logs, under seeded faults. See docs/simulation.md. */
+/** The real mirroring code over real logs, under seeded faults. docs/simulation.md has the options. */
 class LogSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
-    private static final long SEEDS = Long.getLong("simulation.seeds", 4000);
+    private static final long SEEDS = Long.getLong("simulation.seeds", 1000);
     private static final int THREADS = Integer.getInteger("simulation.threads", 4);
     private static final String WEAKENINGS =
             System.getProperty("simulation.weaken", "COMPACTION_ON_A_LOST_MARKER|RESTORED_WRITER_IS_FOLLOWED");
@@ -30,14 +30,12 @@ class LogSimulationTest {
         assertThat(search(SimWeakening.NONE)).isEmpty();
     }
 
-    /** Each found a fault that the first thousands of seeds miss. Another mix of steps gives them other schedules. */
+    /** A restored writer holds an election, and the standby has compacted away the last batch that epochs say they share. */
     @Test
-    void rareSchedulesHoldToo() throws Exception {
+    void aHoleInTheCopyHidesNoRestore() throws Exception {
         try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
-            for (long seed :
-                    new long[] {18849, 26309, 39814, 58930, 104446, 130781, 171597, 187080, 259472, 347731, 431615}) {
-                assertThat(simulation.run(seed)).as("seed %d", seed).isEmpty();
-            }
+            assertThat(simulation.run(9737)).isEmpty();
+            assertThat(simulation.run(24568)).isEmpty();
         }
     }
 

@@ -6,10 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TestBroker;
-import io.twinlog.agent.log.EpochCheckpoints;
-import io.twinlog.agent.log.Internals;
-import io.twinlog.agent.log.Leader;
-import io.twinlog.agent.replica.Absences;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
@@ -93,7 +89,8 @@ class MovesTest extends WithBroker {
                 Map.of(
                         StateCodec.NOTES + TestBroker.ID + ".note",
                         Json.write(new Absences.Note(1, List.of(kept), false))));
-        Mirror mirror = mirror();
+        Mirror mirror = new Mirror(node.broker);
+        node.broker.provide(Mirror.class, mirror);
 
         mirror.elections.begin(partition);
         mirror.elections.beforeEpoch(leader.log(), LOCAL_EPOCH + 2);

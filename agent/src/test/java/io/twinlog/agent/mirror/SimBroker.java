@@ -12,12 +12,7 @@ import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.call.Caller;
-import io.twinlog.agent.feed.Copy;
-import io.twinlog.agent.feed.Tap;
-import io.twinlog.agent.producers.LateRetries;
-import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.records.ProducerNotes;
-import io.twinlog.agent.source.LostTails;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
@@ -54,7 +49,6 @@ final class SimBroker {
 
     Partition partition;
     Mirror mirror;
-    SequenceGaps sequences;
     private Broker broker;
     private SimFetcher fetcher;
 
@@ -93,7 +87,6 @@ final class SimBroker {
     private static void enter(SimBroker broker) {
         SimEdges.running = broker;
         MirrorHooks.mirror = broker == null ? null : broker.mirror;
-        TestBroker.setRunning(broker == null ? null : broker.broker);
     }
 
     UnifiedLog log() {
@@ -105,16 +98,8 @@ final class SimBroker {
             chores.clear();
             broker = TestBroker.around(kafka.config, kafka.replicas);
             provideTheRest();
-            mirror = new Mirror(
-                    broker,
-                    new Mirror.Services(
-                            broker.service(Coverage.class),
-                            broker.service(Effects.class),
-                            broker.service(Leases.class),
-                            broker.service(Quarantine.class),
-                            broker.service(History.class),
-                            broker.service(ProducerNotes.class),
-                            broker.service(LostTails.class)));
+            mirror = new Mirror(broker);
+            broker.provide(Mirror.class, mirror);
             TestBroker.apply(broker, image);
             mirror.start();
             partition = kafka.open(cluster.world.topic);
@@ -125,9 +110,6 @@ final class SimBroker {
     /** Every record that has arrived counts as covered by the recovery point. */
     private void provideTheRest() {
         broker.provide(LostTails.class, new LostTails(broker));
-        sequences = new SequenceGaps(broker);
-        broker.provide(SequenceGaps.class, sequences);
-        broker.provide(LateRetries.class, new LateRetries(Runnable::run));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
             case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();

@@ -4,9 +4,6 @@ import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.TestBroker;
-import io.twinlog.agent.log.Internals;
-import io.twinlog.agent.source.Restores;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
@@ -52,7 +49,7 @@ final class SimCluster {
     private MetadataImage image = MetadataImage.EMPTY;
     private Link link;
 
-    record Backup(MetadataImage image, Link link, List<Map<Path, byte[]>> disks, long millis) {}
+    record Backup(MetadataImage image, Link link, List<Map<Path, byte[]>> disks) {}
 
     SimCluster(String name, SimWorld world, List<SimKafka> kafkas, LinkSpec spec, Phase phase) {
         this.name = name;
@@ -94,11 +91,6 @@ final class SimCluster {
     boolean has(String attachmentPrefix) {
         return StateCodec.attachmentNames(settings(), link.name()).stream()
                 .anyMatch(attachment -> attachment.startsWith(attachmentPrefix));
-    }
-
-    /** See {@link Restores}. */
-    long stamp() {
-        return Restores.stamp(TestBroker.view(image), link);
     }
 
     private Map<String, String> settings() {
@@ -146,10 +138,7 @@ final class SimCluster {
     /** @param kind of the flip under way; null for none */
     void move(Phase phase, int generation, FlipReport.Kind kind, Map<String, String> attachments) {
         LinkState old = link.state();
-        Order order = kind == null
-                ? null
-                : new Order(new UUID(0, 0), kind, "simulation", false, 0, Map.of())
-                        .keepingTransactions(kind == FlipReport.Kind.SWITCHOVER);
+        Order order = kind == null ? null : new Order(new UUID(0, 0), kind, "simulation", false, 0, Map.of());
         var next = new LinkState(old.version() + 1, phase, generation, 0, old.arming(), old.agreement(), order, null);
         commit(new Link(link.spec(), next), attachments);
         int floor = EpochBands.firstEpoch(next.localBand());
@@ -222,9 +211,6 @@ final class SimCluster {
                     .findFirst()
                     .orElse(-1);
             change(next, state().leaderEpoch + 1, rest.isEmpty() ? isr() : rest);
-            if (next > 0) {
-                world.elected(leader(), false);
-            }
         } else if (!rest.isEmpty()) {
             change(state().leader, state().leaderEpoch, rest);
         }
@@ -236,7 +222,7 @@ final class SimCluster {
         boolean lossy = !isInSync(broker) || broker.lostRecords;
         broker.lostRecords = false;
         change(broker.id, state().leaderEpoch + 1, isInSync(broker) ? isr() : List.of(broker.id));
-        world.elected(broker, lossy);
+        world.promises.elected(broker, lossy);
     }
 
     /** Kafka's rule for joining the ISR. */
@@ -275,8 +261,7 @@ final class SimCluster {
                 link,
                 brokers.stream()
                         .map(broker -> broker.call(broker.kafka::backup))
-                        .toList(),
-                SimEdges.wallMillis);
+                        .toList());
     }
 
     /** Leaves every broker down. */

@@ -1,6 +1,6 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.BrokerNetwork;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
@@ -74,11 +74,11 @@ public final class SimEdges {
         return Map.of();
     }
 
-    public static MetadataResponse metadata(BrokerNetwork network, LinkSpec link, Set<String> topics) {
+    public static MetadataResponse metadata(Broker broker, LinkSpec link, Set<String> topics) {
         return peer().metadata();
     }
 
-    public static <R> R call(BrokerNetwork network, LinkSpec link, Endpoint to, Call<R> call) {
+    public static <R> R call(Broker broker, LinkSpec link, Endpoint to, Call<R> call) {
         return peer().brokers.get(to.port() - 1).serve(call);
     }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import kafka.server.KafkaConfig;
 import kafka.server.ReplicaManager;
@@ -89,7 +90,6 @@ final class SimKafka {
                 .setBrokerTopicStats(new BrokerTopicStats())
                 .setLogDirFailureChannel(failures)
                 .build();
-        logs.producerStateManagerConfig().setProducerIdExpirationMs((int) SimWorld.HOUR_MILLIS);
         cleaner = new LogCleaner(new CleanerConfig(true), directories, currentLogs(), failures, SimEdges.TIME);
         TestBroker.set(logs, "cleaner", cleaner);
         Metrics metrics = new Metrics();
@@ -168,9 +168,7 @@ final class SimKafka {
         LogSegment last = log.activeSegment();
         int size = last.size();
         int kept = powerLoss.isPresent() && log.recoveryPoint() <= last.baseOffset()
-                ? Math.max(
-                        powerLoss.get().nextInt(size + 1),
-                        SimDisk.syncedBytes(last.log().file()))
+                ? powerLoss.get().nextInt(size + 1)
                 : size;
         replicas.allPartitions().remove(PARTITION);
         replicas.replicaFetcherManager().fetcherThreadMap().clear();
@@ -208,8 +206,10 @@ final class SimKafka {
         }
     }
 
-    private List<Path> files() {
-        return SimDisk.files(folder.toFile()).toList();
+    private List<Path> files() throws IOException {
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.filter(Files::isRegularFile).toList();
+        }
     }
 
     void flush() {

@@ -6,14 +6,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -26,22 +24,14 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * replica must hold, whatever has been compacted or truncated. It uses none of mirroring's code.
  */
 final class SimLedger {
-    private final Map<Key, Entry> entries = new LinkedHashMap<>();
-
-    /** A retry has its first copy's timestamp. */
-    private record Key(long timestamp, long offset, int epoch) {}
+    private final Map<Long, Entry> byTimestamp = new TreeMap<>();
 
     /** A batch as it was written. Two are equal only if they are the same. */
     static final class Entry {
         final long base;
         final long next;
         final int epoch;
-        /** Of a transactional batch; -1 for any other. */
         final long producer;
-        /** The producer of any batch, and the time at which it was made. */
-        final long sender;
-
-        final long timestamp;
         final Map<Long, Value> records;
         /** Null unless it is a marker. */
         final ControlRecordType marker;
@@ -52,9 +42,7 @@ final class SimLedger {
             base = batch.baseOffset();
             next = batch.nextOffset();
             epoch = batch.partitionLeaderEpoch();
-            producer = batch.isTransactional() ? batch.producerId() : -1;
-            sender = batch.producerId();
-            timestamp = batch.maxTimestamp();
+            producer = batch.producerId();
             records = records(batch);
             marker = batch.isControlBatch()
                     ? ControlRecordType.parse(batch.iterator().next().key())
@@ -64,8 +52,7 @@ final class SimLedger {
 
         @Override
         public String toString() {
-            return base + "@" + (epoch >> 20) + "." + (epoch & 0xFFFFF)
-                    + (sender < 0 ? "" : (producer < 0 ? "i" : "p") + sender)
+            return base + "@" + (epoch >> 20) + "." + (epoch & 0xFFFFF) + (producer < 0 ? "" : "p" + producer)
                     + (marker == null ? "" : marker.name().substring(0, 1));
         }
     }
@@ -88,21 +75,6 @@ final class SimLedger {
         return batches;
     }
 
-    /** The offsets in batches whose tombstones the cleaner may now remove. */
-    static Set<Long> expired(UnifiedLog log) {
-        return batches(log).stream()
-                .filter(batch -> batch.deleteHorizonMs().orElse(Long.MAX_VALUE) <= SimEdges.wallMillis)
-                .flatMap(batch -> records(batch).keySet().stream())
-                .collect(Collectors.toSet());
-    }
-
-    /** Every record that a log holds, whatever its transaction's fate. */
-    static TreeMap<Long, Value> records(UnifiedLog log) {
-        TreeMap<Long, Value> all = new TreeMap<>();
-        batches(log).forEach(batch -> all.putAll(records(batch)));
-        return all;
-    }
-
     private static Map<Long, Value> records(RecordBatch batch) {
         Map<Long, Value> records = new TreeMap<>();
         if (!batch.isControlBatch()) {
@@ -114,18 +86,17 @@ final class SimLedger {
 
     /** A log's entries. A batch that is met for the first time was appended to this log. */
     List<Entry> read(UnifiedLog log) {
-        List<Entry> held = new ArrayList<>();
+        List<Entry> entries = new ArrayList<>();
         for (RecordBatch batch : batches(log)) {
-            Entry before = held.isEmpty() ? null : held.get(held.size() - 1);
-            Key key = new Key(batch.maxTimestamp(), batch.baseOffset(), batch.partitionLeaderEpoch());
-            Entry entry = entries.get(key);
+            Entry before = entries.isEmpty() ? null : entries.get(entries.size() - 1);
+            Entry entry = byTimestamp.get(batch.maxTimestamp());
             if (entry == null) {
                 entry = new Entry(batch, lastBelow(log, batch.baseOffset(), before));
-                entries.put(key, entry);
+                byTimestamp.put(batch.maxTimestamp(), entry);
             }
-            held.add(entry);
+            entries.add(entry);
         }
-        return held;
+        return entries;
     }
 
     /** A truncation can leave a log ending in tombstones that have expired. */
@@ -134,7 +105,7 @@ final class SimLedger {
             return lastHeld;
         }
         int epoch = log.leaderEpochCache().epochForOffset(end - 1).orElse(-1);
-        return entries.values().stream()
+        return byTimestamp.values().stream()
                 .filter(entry -> entry.next == end && entry.epoch == epoch)
                 .filter(entry -> Stream.iterate(entry, Objects::nonNull, later -> later.before)
                         .anyMatch(lastHeld::equals))
@@ -142,18 +113,8 @@ final class SimLedger {
                 .orElse(lastHeld);
     }
 
-    /** Whether deletion or compaction has taken a batch of this time from a log. */
-    boolean wasRemoved(UnifiedLog log, long timestamp) {
-        return all().stream()
-                .filter(entry -> entry.timestamp == timestamp)
-                .anyMatch(entry -> entry.base < log.logStartOffset()
-                        || (log.config().compact
-                                && !read(log).contains(entry)
-                                && history(log).contains(entry)));
-    }
-
     List<Entry> all() {
-        return List.copyOf(entries.values());
+        return List.copyOf(byTimestamp.values());
     }
 
     /** All that was written up to a log's last batch, oldest first. */

@@ -5,12 +5,10 @@ import static io.twinlog.agent.mirror.SimPromises.require;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.NodeSettings;
 import io.twinlog.agent.broker.Private;
-import io.twinlog.agent.broker.TestBroker;
-import io.twinlog.agent.feed.Copy;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Phase;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +16,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
@@ -62,8 +59,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         ELECT_UNCLEANLY(3),
         LINE(2),
         FAIL_OVER(2),
-        FENCE(1),
-        RETRY(5),
         DRIVE(8),
         WAIT_HOURS(2),
         BACK_UP(1),
@@ -77,9 +72,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         LOSE_FOR_LONG(2),
         RETURN(2),
         REPLACE_DISK(2),
-        LONG_OUTAGE(1),
-        SWITCH_OVER(2),
-        FALL_BEHIND_AND_LEAD(1);
+        LONG_OUTAGE(1);
 
         final int weight;
 
@@ -88,22 +81,19 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         }
     }
 
-    public SimSchedule() throws IOException, ReflectiveOperationException {
+    public SimSchedule(Path folder) throws IOException, ReflectiveOperationException {
         Object defaults = Private.method(NodeSettings.class, "of", String.class).invoke(null, (Object) null);
         Private.field(Agent.class, "settings").set(null, defaults);
         for (int i = 0; i < 6; i++) {
-            kafkas.add(new SimKafka(i % 3 + 1, Path.of("/broker-" + i)));
+            kafkas.add(new SimKafka(i % 3 + 1, folder.resolve("broker-" + i)));
         }
     }
 
     @Override
     public List<String> apply(Long seed, BitSet skipped) {
-        SimFile.unmapAll();
         SplittableRandom random = new SplittableRandom(seed);
         standbyCompacts = random.nextBoolean();
-        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1");
-        world.transactional = List.of(3, 3, 8).get(random.nextInt(3));
-        world.tombstones = List.of(2, 2, 5).get(random.nextInt(3));
+        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts);
         backup = null;
         away.clear();
         tellsStory = !skipped.isEmpty();
@@ -120,9 +110,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             world.converge();
             return List.of();
         } catch (SimPromises.Broken broken) {
-            if (world.promises.misledByKafka) {
-                return List.of();
-            }
             story.add(0, broken.getMessage());
         } catch (RuntimeException e) {
             story.add(
@@ -168,15 +155,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             }
             case LINE -> SimEdges.lineIsCut = !SimEdges.lineIsCut;
             case FAIL_OVER -> world.beginFailover();
-            case FENCE -> world.beginSwitchover();
-            case RETRY -> world.producer.retry();
-            case SWITCH_OVER -> {
-                SimEdges.lineIsCut = false;
-                world.beginSwitchover();
-                rounds(4);
-                finishFlip();
-            }
-            case FALL_BEHIND_AND_LEAD -> fallBehindAndLead(random);
             case DRIVE -> world.drive();
             case ACCEPT_RESTORE -> world.acceptRestore();
             case WAIT_HOURS -> waitHours();
@@ -255,10 +233,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     private void flipAndRejoin() {
         SimEdges.lineIsCut = false;
         world.beginFailover();
-        finishFlip();
-    }
-
-    private void finishFlip() {
         for (int i = 0; i < 8 && world.isFlipping(); i++) {
             world.drive();
             rounds(2);
@@ -270,25 +244,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             broker.cluster.crash(broker, Optional.empty());
             away.add(broker);
         }
-    }
-
-    /** The others go on and compact with what a replica of the writer never gets, and then it is elected. */
-    private void fallBehindAndLead(RandomGenerator random) {
-        SimCluster writer = world.writer;
-        SimBroker behind = writer.brokers.get(random.nextInt(3));
-        burst(random);
-        rounds(3);
-        writer.live().forEach(each -> each.run(() -> roll(each.log())));
-        if (!behind.up || writer.state().isr.length < 2) {
-            return;
-        }
-        writer.crash(behind, Optional.empty());
-        burst(random);
-        rounds(4);
-        world.doAllChores();
-        writer.live().forEach(each -> clean(each, random));
-        writer.start(behind);
-        electUncleanly(behind);
     }
 
     private void bringBack(RandomGenerator random) {
@@ -344,13 +299,14 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     private void clean(SimBroker broker, RandomGenerator random) {
+        // What a restored writer has compacted or deleted before its standby looks cannot be compared.
+        if (world.awaitsComparison && broker.cluster == world.writer) {
+            return;
+        }
         List<SimLedger.Entry> before = world.promises.ledger.read(broker.log());
         broker.run(() -> {
             if (world.topic.compact) {
-                var records = SimLedger.records(broker.log());
-                Set<Long> expired = SimLedger.expired(broker.log());
                 broker.kafka.compact(random.nextInt(3) == 0 ? 3 + random.nextInt(3) : 64, random.nextInt(4) > 0);
-                world.promises.compacted(broker, records, expired);
             } else if (!broker.cluster.holdsLease
                     || broker.cluster.live().stream().noneMatch(SimSchedule::hasOpenTransaction)) {
                 broker.log().deleteOldSegments();
@@ -412,16 +368,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             world.writer.expandIsr();
             world.standby.expandIsr();
         }
-        // The kernel has long written it all by then.
-        world.brokers().stream()
-                .filter(broker -> broker.up)
-                .forEach(broker ->
-                        broker.run(() -> broker.log().activeSegment().log().flush()));
         SimEdges.wallMillis += 2 * SimWorld.HOUR_MILLIS;
-        world.producer.restart();
     }
 
-    /** A backup that has the standby's stamp is of the last second, and counts as a loss of power. */
+    /** Only to a backup that is older than the standby's stamp. A later one counts as a loss of power. */
     private void restore(RandomGenerator random) {
         if (backup == null
                 || world.isFlipping()
@@ -430,26 +380,19 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         }
         SimEdges.lineIsCut = false;
         world.startAll();
-        int epoch = backup.image().topics().getPartition(TestBroker.TOPIC_ID, 0).leaderEpoch;
-        if (epoch < world.writer.state().leaderEpoch || random.nextBoolean()) {
-            world.doAllChores();
-            world.doAllChores();
-        }
+        world.doAllChores();
+        world.doAllChores();
         world.writer.restore(backup);
         // Only in this way do its connections end.
         world.standby.leader().feed();
-        world.writerWasRestored = world.writer.stamp() < world.standby.stamp();
-        world.promises.writerRestored(backup.millis(), world.writerWasRestored);
-        world.producer.restart();
+        world.promises.writerRestored();
+        world.writerWasRestored = true;
+        world.awaitsComparison = true;
         // Its clients come back first, and write under epochs that the standby may hold too.
         if (random.nextBoolean()) {
             world.startAll();
             burst(random);
             burst(random);
-            if (random.nextInt(3) == 0) {
-                // It compacts or expires before its standby has looked.
-                longOutage(random);
-            }
             rounds(3);
         }
     }
@@ -493,10 +436,12 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     private static void flip(LogSegment segment, int position, int bit) throws IOException {
-        Path file = segment.log().file().toPath();
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[position] ^= (byte) bit;
-        Files.write(file, bytes);
+        try (RandomAccessFile file = new RandomAccessFile(segment.log().file(), "rw")) {
+            file.seek(position);
+            int old = file.read();
+            file.seek(position);
+            file.write(old ^ bit);
+        }
     }
 
     private String describe() {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.agent.broker.TestBroker;
-import io.twinlog.agent.log.Logs;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,11 +31,6 @@ abstract class WithBroker {
     void stop() throws Exception {
         MirrorHooks.mirror = null;
         node.stop();
-    }
-
-    /** For tests that reach none of the other components. */
-    Mirror mirror() {
-        return new Mirror(node.broker, new Mirror.Services(null, null, null, null, null, null, null));
     }
 
     static MemoryRecords batch(long offset, int leaderEpoch, String value) {

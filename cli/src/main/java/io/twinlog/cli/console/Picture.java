@@ -12,12 +12,10 @@ public record Picture(
     /**
      * One cluster's own view.
      *
-     * @param name what the operator has called it, or else its address
      * @param status null if it does not answer now, and then {@code error} says why
      * @param answeredMs when it last answered; null if never
      */
     public record Region(
-            String name,
             String address,
             @Nullable LinkStatus status,
             @Nullable String error,

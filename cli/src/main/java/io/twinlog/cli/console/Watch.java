@@ -37,8 +37,7 @@ public final class Watch implements AutoCloseable {
 
     public Watch(LinkSpec link, Remote local, Remote peer) {
         this.link = link;
-        this.pollers = List.of(
-                new Poller(local, local.name()), new Poller(peer, local.nameOf(link.peerClusterId(), peer.address())));
+        this.pollers = List.of(new Poller(local), new Poller(peer));
         for (Poller poller : pollers) {
             threads.scheduleWithFixedDelay(poller::readStatus, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
             threads.scheduleWithFixedDelay(poller::readHistory, 0, HISTORY_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -83,16 +82,14 @@ public final class Watch implements AutoCloseable {
 
     private final class Poller {
         private final Remote cluster;
-        private final String name;
         private volatile Region latest;
         private volatile List<Entry> events = List.of();
         private volatile long changedMs;
         private long historyReadMs;
 
-        Poller(Remote cluster, String name) {
-            this.name = name;
+        Poller(Remote cluster) {
             this.cluster = cluster;
-            this.latest = new Region(name, cluster.address(), null, "It has not answered yet.", null);
+            this.latest = new Region(cluster.address(), null, "It has not answered yet.", null);
         }
 
         /** A silent cluster takes long to time out, and its last answer must not pass for the present. */
@@ -101,7 +98,7 @@ public final class Watch implements AutoCloseable {
             Long answeredMs = now.answeredMs();
             boolean stale =
                     now.status() != null && answeredMs != null && System.currentTimeMillis() - answeredMs > STALE_MS;
-            return stale ? new Region(name, now.address(), null, "It has stopped answering.", answeredMs) : now;
+            return stale ? new Region(now.address(), null, "It has stopped answering.", answeredMs) : now;
         }
 
         void readStatus() {
@@ -111,9 +108,9 @@ public final class Watch implements AutoCloseable {
                 if (before == null || before.phase() != now.phase() || before.generation() != now.generation()) {
                     changedMs = System.currentTimeMillis();
                 }
-                latest = new Region(name, cluster.address(), now, null, System.currentTimeMillis());
+                latest = new Region(cluster.address(), now, null, System.currentTimeMillis());
             } catch (RuntimeException e) {
-                latest = new Region(name, cluster.address(), null, Futures.message(e), latest.answeredMs());
+                latest = new Region(cluster.address(), null, Futures.message(e), latest.answeredMs());
             }
         }
 
@@ -125,7 +122,7 @@ public final class Watch implements AutoCloseable {
             }
             try {
                 events = EventLines.of(cluster.ask(new ReadHistory(link.name())).events()).stream()
-                        .map(event -> Entry.of(name, event))
+                        .map(event -> Entry.of(cluster.address(), event))
                         .toList();
                 historyReadMs = nowMs;
             } catch (RuntimeException e) {

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * What the two clusters hold of one failover.
  *
  * @param event the failover itself; null if its cluster does not answer
- * @param oldWriter a name for people, as is the next
  * @param writer where to look for records that were written again
  * @param suffixes what the old writer saved at its rejoin
  * @param cutOff what the new writer had copied but could not keep
@@ -40,8 +39,6 @@ record Failover(
         String link,
         int generation,
         @Nullable Event event,
-        String oldWriter,
-        String newWriter,
         Remote writer,
         List<Holdings> holders,
         List<Held> suffixes,
@@ -57,7 +54,7 @@ record Failover(
         try {
             sides.put(new Holdings(peer, link.name()), peerSide(link, peer));
         } catch (NoAnswer e) {
-            unknown.add("the other cluster, " + cluster.peerName(link) + ", does not answer at " + peer.address()
+            unknown.add("the other cluster does not answer at " + peer.address()
                     + "; start it, or give --peer-bootstrap-server");
         }
         sides.forEach((holder, side) -> {
@@ -85,8 +82,6 @@ record Failover(
         Event event = successor == null
                 ? null
                 : successor.flip(link.name(), Kind.FAILOVER, generation).orElseThrow();
-        boolean tookOver =
-                successor != null ? successor.cluster == cluster : Objects.requireNonNull(deposed).cluster != cluster;
         Remote writer = sides.entrySet().stream()
                 .filter(side -> side.getValue().state().inOffice())
                 .max(Comparator.comparingInt(side -> side.getValue().generation()))
@@ -96,8 +91,6 @@ record Failover(
                 link.name(),
                 generation,
                 event,
-                tookOver ? cluster.peerName(link) : cluster.name(),
-                tookOver ? cluster.name() : cluster.peerName(link),
                 writer,
                 List.copyOf(sides.keySet()),
                 deposed == null ? List.of() : suffixes(deposed, link, generation, unknown),

@@ -158,8 +158,8 @@ final class Holdings {
         Order order = one.state().order();
         if (one.phase() == Phase.DEPOSED) {
             return Optional.of(
-                    "%s, the old writer of link '%s', saves what it lost when it rejoins; run 'twinlog rejoin' against it"
-                            .formatted(cluster.name(), one.name()));
+                    "the old writer of link '%s' saves what it lost when it rejoins; run 'twinlog rejoin' against it"
+                            .formatted(one.name()));
         }
         return order != null && order.kind() != FlipReport.Kind.SWITCHOVER
                 ? Optional.of("a %s of link '%s' is under way; wait for its end"

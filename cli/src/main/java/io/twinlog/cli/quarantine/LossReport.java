@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 record LossReport(
         String link,
         int generation,
-        String oldWriter,
-        String newWriter,
         boolean complete,
         List<String> unknown,
         Window window,
@@ -58,14 +56,8 @@ record LossReport(
         StringBuilder text = new StringBuilder();
         unknown.forEach(
                 reason -> text.append("NOT FULLY KNOWN: ").append(reason).append(".\n"));
-        text.append("The failover of link '%s' from %s to %s, generation %d, left %s%s gone.\n"
-                .formatted(
-                        link,
-                        oldWriter,
-                        newWriter,
-                        generation,
-                        complete ? "" : "at least ",
-                        Text.count(records, "record")));
+        text.append("The failover of link '%s' to generation %d left %s%s gone.\n"
+                .formatted(link, generation, complete ? "" : "at least ", Text.count(records, "record")));
         text.append("  They were acknowledged between %s and %s. The new writer opened at %s.\n"
                 .formatted(time(window.keptUntilMs()), time(window.lostUntilMs()), time(window.failoverMs())));
         if (window.firstTimestampMs() != null) {

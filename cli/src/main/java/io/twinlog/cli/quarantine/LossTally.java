@@ -112,8 +112,6 @@ final class LossTally {
         return new LossReport(
                 failover.link(),
                 failover.generation(),
-                failover.oldWriter(),
-                failover.newWriter(),
                 unknown.isEmpty(),
                 unknown,
                 new LossReport.Window(

@@ -9,16 +9,12 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the parts of transactions together across ranges, and tells which are not whole. */
@@ -28,9 +24,6 @@ final class LostTransactions {
 
     /** By producer ID and then topic-partition, the epoch of its last marker there. */
     private final Map<Long, Map<String, Integer>> lastMarkers = new HashMap<>();
-
-    /** By producer ID and then topic-partition, the times of its commit markers there. */
-    private final Map<Long, Map<String, LongSummaryStatistics>> commitTimes = new HashMap<>();
 
     private CompressionType codec = CompressionType.NONE;
     private int largestCompressed;
@@ -67,23 +60,8 @@ final class LostTransactions {
         /** Whether no other transaction of its producer shares its epoch, as in transaction version 2. */
         boolean ownEpoch;
 
-        /** Its own key, and that of a part without a marker that is replayed with it. */
-        final Set<Key> keys = new HashSet<>();
-
         Unit(Key key) {
             this.key = key;
-            keys.add(key);
-        }
-
-        private Unit joinedWith(Unit open) {
-            Unit both = new Unit(key);
-            for (Unit part : List.of(this, open)) {
-                both.keys.add(part.key);
-                both.ranges.addAll(part.ranges);
-                part.records.forEach((range, count) -> both.records.merge(range, count, Long::sum));
-                both.bytes += part.bytes;
-            }
-            return both;
         }
     }
 
@@ -101,7 +79,6 @@ final class LostTransactions {
             RangeReader.End end = range.endOf(batch);
             if (batch.isControlBatch()) {
                 noteMarker(saved, batch.producerId(), batch.producerEpoch());
-                noteIfCommit(saved, batch);
             }
             if (end == null) {
                 return;
@@ -127,17 +104,6 @@ final class LostTransactions {
                 .merge(RangeReplay.target(saved).toString(), epoch, Math::max);
     }
 
-    private void noteIfCommit(Saved saved, RecordBatch marker) {
-        for (Record record : marker) {
-            if (ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT) {
-                commitTimes
-                        .computeIfAbsent(marker.producerId(), first -> new HashMap<>())
-                        .computeIfAbsent(RangeReplay.target(saved).toString(), first -> new LongSummaryStatistics())
-                        .accept(record.timestamp());
-            }
-        }
-    }
-
     /** A record may fit its topic only as compressed as it came. */
     CompressionType codec() {
         return codec;
@@ -147,17 +113,10 @@ final class LostTransactions {
         return largestBatch;
     }
 
-    /** Each producer's in the order in which it wrote them. In version 1, what is open may be part of what committed. */
+    /** Each producer's in the order in which it wrote them. */
     List<Unit> with(Set<String> outcomes) {
-        Map<Key, Unit> chosen = new LinkedHashMap<>(units);
-        chosen.values().removeIf(unit -> !outcomes.contains(unit.key.outcome()) || unit.records.isEmpty());
-        for (Unit unit : List.copyOf(chosen.values())) {
-            Key open = unit.key.with(LostRecord.OPEN);
-            if (unit.key.outcome().equals(LostRecord.COMMITTED) && !unit.ownEpoch && chosen.containsKey(open)) {
-                chosen.put(unit.key, unit.joinedWith(chosen.remove(open)));
-            }
-        }
-        return chosen.values().stream()
+        return units.values().stream()
+                .filter(unit -> outcomes.contains(unit.key.outcome()) && !unit.records.isEmpty())
                 .sorted(Comparator.<Unit>comparingInt(unit -> unit.key.generation())
                         .thenComparingInt(unit -> unit.key.producerEpoch())
                         .thenComparingLong(unit -> unit.key.producerId())
@@ -180,52 +139,25 @@ final class LostTransactions {
         if (expired.contains(producer)) {
             return Optional.of("retention had removed records of its producer before they were saved");
         }
-        return tear(
+        if (unit.key.outcome().equals(LostRecord.OPEN)) {
+            Unit committed = units.get(unit.key.with(LostRecord.COMMITTED));
+            return units.containsKey(unit.key.with(LostRecord.ABORTED)) || (committed != null && committed.ownEpoch)
+                    ? Optional.of("it may have ended in another partition")
+                    : Optional.empty();
+        }
+        return lostTail(
                 unit,
                 holder.producer(unit.key.link(), unit.key.generation(), producer),
                 !holder.unsynced(unit.key.link(), unit.key.generation()).isEmpty());
     }
 
-    Optional<String> tear(Unit unit, Quarantined.@Nullable Producer known, boolean logsLostTails) {
-        Key open = unit.key.with(LostRecord.OPEN);
-        Unit committed = units.get(unit.key.with(LostRecord.COMMITTED));
-        boolean mayBeOne = committed != null
-                && units.containsKey(open)
-                && unit.keys.size() == 1
-                && (committed.ownEpoch || !isApart(unit.key.producerId(), known));
-        if (unit.keys.contains(open) && (mayBeOne || units.containsKey(unit.key.with(LostRecord.ABORTED)))) {
-            return Optional.of("it may have ended in another partition");
-        }
-        if (mayBeOne) {
-            return Optional.of(
-                    "a partition has records of its producer's epoch without a marker, which may be its own");
-        }
-        return unit.key.equals(open) ? Optional.empty() : lostTail(unit, known, logsLostTails);
-    }
-
-    /**
-     * Whether a version 1 producer's records without a marker are all of a transaction that never committed. That began
-     * after each lost commit had its markers, unless a power failure took the end of a log, which the times would show.
-     */
-    private boolean isApart(long producerId, Quarantined.@Nullable Producer known) {
-        Quarantined.Uncommitted last = known == null || known.id() != producerId ? null : known.uncommitted();
-        if (last == null) {
-            return false;
-        }
-        Map<String, LongSummaryStatistics> markers = commitTimes.getOrDefault(producerId, Map.of());
-        LongSummaryStatistics all = new LongSummaryStatistics();
-        markers.values().forEach(all::combine);
-        return all.getMax() <= last.beganMs()
-                && last.lastCommits().entrySet().stream()
-                        .filter(due -> due.getValue().markedMs() >= all.getMin())
-                        .allMatch(due -> markers.getOrDefault(due.getKey(), new LongSummaryStatistics())
-                                        .getMax()
-                                >= due.getValue().decidedMs());
-    }
-
     /** A log that has a later marker of the producer has all that the producer wrote before. */
     private Optional<String> lostTail(Unit unit, Quarantined.@Nullable Producer known, boolean logsLostTails) {
         int epoch = unit.key.producerEpoch();
+        if (units.containsKey(unit.key.with(LostRecord.OPEN))) {
+            return Optional.of(
+                    "a partition has records of its producer's epoch without a marker, which may be its own");
+        }
         if (!unit.ownEpoch && logsLostTails) {
             return Optional.of(
                     "the old writer lost the end of some logs, and transaction version 1 does not show what was there");

@@ -78,8 +78,7 @@ public final class QuarantineCommands {
                 }
             }
             List<String> ids = ranges.stream().map(Saved::id).toList();
-            confirmation.ask(() -> "Delete %s from the quarantine of %s, which may be the last copy?"
-                    .formatted(Text.count(ids.size(), "range"), cluster.name()));
+            confirmation.ask("Delete " + Text.count(ids.size(), "range") + ", which may be the last copy?");
             List<Set<String>> parts = new ArrayList<>();
             for (int from = 0; from < ids.size(); from += RANGES_A_CALL) {
                 parts.add(Set.copyOf(ids.subList(from, Math.min(ids.size(), from + RANGES_A_CALL))));

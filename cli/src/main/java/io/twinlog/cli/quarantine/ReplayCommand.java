@@ -119,21 +119,16 @@ final class ReplayCommand extends ClusterCommand {
         }
         LostTransactions survey = new LostTransactions();
         holder.each(withTransactions() ? wholeLosses(holder, ranges) : ranges, output, survey::read);
-        try (Remote target = options.connect(writer, writerConfig)) {
-            if (!dryRun) {
-                confirmation.ask(() -> "Write the chosen records of %s from %s to the writer, %s?"
-                        .formatted(Text.count(ranges.size(), "range"), cluster.name(), target.name()));
-            }
-            replayTo(target, holder, ranges, survey);
+        if (!dryRun) {
+            confirmation.ask("Write the chosen records of %s to the writer at %s?"
+                    .formatted(Text.count(ranges.size(), "range"), writer.get(0)));
         }
-    }
-
-    private void replayTo(Remote target, Holdings holder, List<Saved> ranges, LostTransactions survey) {
         long largest = survey.with(outcomes()).stream()
                 .mapToLong(unit -> unit.bytes)
                 .max()
                 .orElse(0);
-        try (WriterLogs logs = new WriterLogs(target.clientSettings());
+        try (Remote target = options.connect(writer, writerConfig);
+                WriterLogs logs = new WriterLogs(target.clientSettings());
                 ReplayProducer producer = dryRun
                         ? null
                         : new ReplayProducer(

@@ -9,6 +9,7 @@ import io.twinlog.core.call.Quarantined.Saved;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,13 +87,10 @@ final class Replayer {
     }
 
     private void replayTogether(List<Unit> units) {
-        Map<Key, List<ReplayRound.Item>> groups = new HashMap<>();
+        Map<Key, List<ReplayRound.Item>> groups = new LinkedHashMap<>();
         Map<String, Saved> ranges = new TreeMap<>();
-        List<List<ReplayRound.Item>> transactions = new ArrayList<>();
         for (Unit unit : units) {
-            List<ReplayRound.Item> items = new ArrayList<>();
-            transactions.add(items);
-            unit.keys.forEach(key -> groups.put(key, items));
+            groups.put(unit.key, new ArrayList<>());
             unit.ranges.forEach(saved -> ranges.put(saved.id(), saved));
         }
         Set<Long> producers = units.stream().map(unit -> unit.key.producerId()).collect(Collectors.toSet());
@@ -105,7 +103,7 @@ final class Replayer {
                     group.add(new ReplayRound.Item(range, record));
                 }
             }));
-            transactions.forEach(round::offer);
+            groups.values().forEach(round::offer);
         });
     }
 

@@ -51,7 +51,7 @@ final class Selection {
                     .ifPresent(reason -> output.progress("This is not all that was lost: " + reason + "."));
         }
         if (chosen.isEmpty()) {
-            output.progress("No such range is in the quarantine of " + holdings.cluster.name()
+            output.progress("No such range is in this cluster's quarantine"
                     + (holdings.events().stream().anyMatch(event -> event.kind().equals("purge"))
                             ? "; 'twinlog history' shows what was purged."
                             : "; 'twinlog lost' looks at both clusters."));
@@ -62,8 +62,8 @@ final class Selection {
     private static void checkKnown(Holdings holdings, Link link, boolean empty, Output output) {
         Optional<String> unsaved = holdings.unsaved(link);
         if (unsaved.isEmpty() && holdings.awaitsOldWriter(link)) {
-            unsaved = Optional.of("what never crossed is on %s, the old writer of link '%s', which has not rejoined"
-                    .formatted(holdings.cluster.peerName(link), link.name()));
+            unsaved = Optional.of("what never crossed is on the old writer of link '%s', which has not rejoined"
+                    .formatted(link.name()));
         } else if (unsaved.isEmpty() && empty && holdings.mayBeDeposed(link)) {
             unsaved = Optional.of(
                     "this writer of link '%s' has no lease, and may have been replaced; see 'twinlog status'"

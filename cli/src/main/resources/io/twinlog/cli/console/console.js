@@ -45,22 +45,20 @@ function regionCard(region, nowMs) {
   const status = region.status;
   if (!status) {
     const last = region.answered_ms == null ? "never" : `${span(nowMs - region.answered_ms)} ago`;
-    return card(region.name, "bad", "No answer", [["Address", region.address], ["Last answer", last], ["Why", region.error]]);
+    return card(region.address, "bad", "No answer", [["Last answer", last], ["Why", region.error]]);
   }
-  const facts = [["Address", region.address], ["Cluster", status.cluster_id], ["Generation", `${status.generation}, ${status.phase.toLowerCase()}`]];
+  const facts = [["Cluster", status.cluster_id], ["Generation", `${status.generation}, ${status.phase.toLowerCase()}`]];
   if (status.activity) facts.push(["Under way", status.activity]);
   if (status.paused) facts.push(["Mirroring", "paused"]);
   facts.push(["Partitions", `${number(status.partitions)} in ${number(status.topics)} topics`]);
-  facts.push(["Twinlog", releases(status)], ["Protection", status.protection]);
-  if (writes(status) && has(status, "writes-waiting")) return card(region.name, "bad", "Writer, waiting for the standby", facts);
-  if (writes(status) && status.protection === "degraded") return card(region.name, "warn", "Writer, degraded", facts);
-  if (writes(status)) return card(region.name, "good", "Writer", facts);
-  if (status.role === "writer") return card(region.name, "bad", "Writer without a lease", facts);
-  if (status.role === "fenced") return card(region.name, "bad", "Fenced", facts);
+  facts.push(["Twinlog", releases(status)]);
+  if (writes(status)) return card(region.address, "good", "Writer", facts);
+  if (status.role === "writer") return card(region.address, "bad", "Writer without a lease", facts);
+  if (status.role === "fenced") return card(region.address, "bad", "Fenced", facts);
   facts.push(["A failover loses", loss(status)], ["Lag in records", number(status.lag_records)], ["Would be cut", number(status.figures.records_at_risk)]);
   return status.promotable
-    ? card(region.name, "good", "Standby, promotable", facts)
-    : card(region.name, "warn", "Standby, not promotable", facts);
+    ? card(region.address, "good", "Standby, promotable", facts)
+    : card(region.address, "warn", "Standby, not promotable", facts);
 }
 
 function witnessCard(picture) {
@@ -83,19 +81,15 @@ function headline(picture, statuses) {
   if (writers.length === 0 && statuses.some((status) => has(status, "no-writer"))) return ["bad", "No cluster takes writes."];
   if (writers.length === 0) return ["bad", "No cluster that answers is the writer."];
   if (writers.length > 1) return ["bad", "Both clusters say that they are the writer."];
-  if (has(writers[0].status, "writes-waiting")) return ["bad", `Zero-loss writes to ${writers[0].name} wait for the standby.`];
   const ready = statuses.some((status) => status.promotable && !status.problems.some((problem) => problem.blocking));
-  if (ready && statuses.some((status) => status.protection === "degraded")) {
-    return ["warn", `${writers[0].name} writes, degraded: a failover would not be lossless.`];
-  }
-  return [ready ? "good" : "bad", `${writers[0].name} writes. ${ready ? "The standby is ready to take over." : "No standby is ready."}`];
+  return [ready ? "good" : "bad", `${writers[0].address} writes. ${ready ? "The standby is ready to take over." : "No standby is ready."}`];
 }
 
 function drawProblems(statuses) {
   // Each cluster also passes on what the other reports.
   const own = (problem) => problem.text.replace(/^The (writer|standby) reports: /, "");
   const distinct = new Map(statuses.flatMap((status) => status.problems).map((problem) => [own(problem), problem]));
-  const weight = (problem) => (["no-writer", "line-cut", "writes-waiting"].includes(problem.code) ? 2 : Number(problem.blocking));
+  const weight = (problem) => (["no-writer", "line-cut"].includes(problem.code) ? 2 : Number(problem.blocking));
   const problems = [...distinct.values()].sort((a, b) => weight(b) - weight(a));
   byId("problems-section").hidden = problems.length === 0;
   byId("problems").replaceChildren(

@@ -84,15 +84,14 @@ class ConsoleTest {
                 List.of(
                         new Problem("code", true, "Problem " + MARKUP, MARKUP),
                         new Problem("code", true, "The writer reports: Problem " + MARKUP, MARKUP)),
-                Map.of("broker 1", MARKUP),
-                LinkStatus.DEGRADED);
+                Map.of("broker 1", MARKUP));
         return new Picture(
                 MARKUP,
                 MARKUP,
                 3_000,
                 List.of(
-                        new Region("west", "west:9092", standby, null, 3_000L),
-                        new Region("east", "east:9092", null, "Error " + MARKUP, 1_000L)),
+                        new Region("west:9092", standby, null, 3_000L),
+                        new Region("east:9092", null, "Error " + MARKUP, 1_000L)),
                 List.of(new Sample(1_000, 5L, 200L, 200L), new Sample(2_000, null, null, null)),
                 List.of(new Entry(500, "west:9092", 1, MARKUP, "Summary " + MARKUP, MARKUP)));
     }

@@ -3,11 +3,8 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.call.Quarantined.CommitTimes;
-import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.call.Quarantined.Transactions;
-import io.twinlog.core.call.Quarantined.Uncommitted;
 import io.twinlog.core.report.Suffix;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -64,38 +61,6 @@ class LostTransactionsTest {
         survey.read(range("b", decided, 100, data(10, 0)));
 
         assertThat(survey.with(Set.of(LostRecord.COMMITTED))).singleElement().matches(unit -> unit.ownEpoch);
-    }
-
-    @Test
-    void anOlderProtocolsOpenPartHoldsBackItsCommitsOnlyIfItMayBelongToOne() {
-        LostTransactions survey = new LostTransactions();
-        survey.read(range("a", 100, data(10, 0), commitAt(11, 100), data(12, 0)));
-        survey.read(range("b", 100, data(10, 0), commitAt(11, 101)));
-        var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
-        var lost = new CommitTimes(99, 102);
-        var crossed = new CommitTimes(50, 53);
-
-        assertThat(survey.tear(unit, lastBegan(105, Map.of("a-0", lost, "b-0", lost, "c-0", crossed)), false))
-                .isEmpty();
-        assertThat(survey.tear(unit, lastBegan(90, Map.of()), false))
-                .as("the coordinator lost its decision")
-                .isPresent();
-        assertThat(survey.tear(unit, lastBegan(205, Map.of("a-0", new CommitTimes(199, 202), "b-0", lost)), false))
-                .as("a partition lost a later marker")
-                .isPresent();
-        assertThat(survey.tear(unit, lastBegan(105, Map.of("a-0", lost, "c-0", lost)), false))
-                .as("a partition lost all of its part")
-                .isPresent();
-        assertThat(survey.tear(unit, null, false)).isPresent();
-    }
-
-    private static Producer lastBegan(long beganMs, Map<String, CommitTimes> commits) {
-        return new Producer("teller", PRODUCER, -1, 0, -1, false, Map.of(), new Uncommitted(beganMs, commits));
-    }
-
-    private static MemoryRecords commitAt(long offset, long timeMs) {
-        return MemoryRecords.withEndTransactionMarker(
-                offset, timeMs, 0, PRODUCER, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0));
     }
 
     private static List<Map<String, Long>> committed(RangeReader... ranges) {

@@ -154,11 +154,6 @@ public final class BeatFollower {
         return until < 0 ? null : startNanos + until;
     }
 
-    /** Whether some copy lacks records that {@link #keptUntilNanos} has counted. */
-    public boolean hasShrunk() {
-        return causes.tracks.all().values().stream().anyMatch(Track::hasShrunk);
-    }
-
     /** A backlog that was there from the start counts as no older than the stream. */
     public Map<PartitionId, Lag> lags() {
         Map<PartitionId, Lag> lags = new HashMap<>();
@@ -172,15 +167,6 @@ public final class BeatFollower {
                                 millisSince(track.until(Stage.REPLICATED), now),
                                 millisSince(track.until(Stage.KEPT), now))));
         return lags;
-    }
-
-    /** Of the partition that has replicated least; null unless the last beat was complete and dates every partition. */
-    public @Nullable Long worstLagMs() {
-        long until = causes.tracks.latestNanos();
-        for (Track track : causes.tracks.all().values()) {
-            until = Math.min(until, track.until(Stage.REPLICATED));
-        }
-        return until < 0 || lastError != null ? null : (Long) millisSince(until, now());
     }
 
     /** Null while either cluster is too old for the stream. */
@@ -314,9 +300,7 @@ public final class BeatFollower {
             storedUntilNanos = until;
             return;
         }
-        Duration usually = causes.starts.isEmpty() && stored != null ? STORE_EVERY : STORE_FOR_STARTS;
-        // A zero-loss group's commit is answered only once it is stored.
-        Duration every = link.spec().zeroLoss().selectsGroups() ? Duration.ZERO : usually;
+        Duration every = causes.starts.isEmpty() && stored != null ? STORE_EVERY : STORE_FOR_STARTS;
         if (storing || keptUntil < 0 || until < 0 || now() - storedAtNanos < every.toNanos()) {
             return;
         }

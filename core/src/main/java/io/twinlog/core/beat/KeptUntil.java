@@ -9,18 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ageMs how long ago that was
  * @param wallMs the same moment by the standby's wall clock, for reports only
- * @param shrunk whether it is not known because a copy has lost records that it had
  */
-public record KeptUntil(@Nullable Long ageMs, @Nullable Long wallMs, boolean shrunk) {
-    public static final KeptUntil SHRUNK = new KeptUntil(null, null, true);
+public record KeptUntil(@Nullable Long ageMs, @Nullable Long wallMs) {
     public static final KeptUntil UNKNOWN = new KeptUntil(null, null);
 
     /** The name of {@code ageMs} among the figures of a status. */
     public static final String FIGURE = "kept_age_ms";
-
-    public KeptUntil(@Nullable Long ageMs, @Nullable Long wallMs) {
-        this(ageMs, wallMs, false);
-    }
 
     /** To the standby's driver, which answers at once, also during and after the promotion. */
     public record AskKeptUntil(String link) implements Call<KeptUntil> {}

@@ -23,12 +23,6 @@ public interface LinkChecks {
 
     record Use(List<String> reasons) {}
 
-    /** From the command line: the grants that deleting a link would widen, on this cluster and the other. */
-    record FindWidenedGrants(String link) implements Call<Use> {}
-
-    /** The same from the other cluster, for this one alone. */
-    record FindOwnWidenedGrants(String link) implements Call<Use> {}
-
     /** To any broker of the other cluster, which so learns the listener that it is reached on. */
     record CheckListeners(LinkSpec spec) implements Call<Done> {}
 }

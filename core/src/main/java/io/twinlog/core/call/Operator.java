@@ -161,10 +161,7 @@ public interface Operator {
             String link,
             int generation,
             String activity,
-            @Nullable FlipReport report) {
-        /** In the refusal that ends a switchover which may simply be ordered again. */
-        public static final String REOPENED = "ran out of time, so the writer reopened and nothing changed";
-    }
+            @Nullable FlipReport report) {}
 
     record ContinueAlone(@Nullable String link) implements Call<LinkInfo> {}
 

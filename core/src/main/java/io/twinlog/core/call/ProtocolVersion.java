@@ -9,22 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param release of a witness, from 0.3.0 on
  */
 public record ProtocolVersion(int version, @Nullable String release) {
-    /** Release 0.1.0, which does not serve {@link AskVersion}. What it stored opens, but nothing runs beside it. */
+    /** Release 0.1.0, which does not serve {@link AskVersion}. */
     public static final int FIRST = 1;
-
-    /** Release 0.2, the earliest that may run beside this one. */
-    public static final int SECOND = 2;
-
-    /** The remedy for a node, cluster or witness that speaks only the first. */
-    public static final String UPGRADE_FIRST = "Upgrade all that runs release 0.1.0 to 0.2.1 first.";
 
     /** Release 0.3.0. */
     public static final int THIRD = 3;
 
-    /** Release 0.4.0. */
-    public static final int FOURTH = 4;
-
-    public static final int LATEST = FOURTH;
+    public static final int LATEST = THIRD;
 
     public ProtocolVersion(int version) {
         this(version, null);

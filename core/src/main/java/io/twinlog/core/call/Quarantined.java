@@ -132,7 +132,6 @@ public interface Quarantined {
      * @param committedUnnumbered whether its last transaction committed in version 1. Records without a marker may then
      *     be that one's, or an earlier one's whose marker a power failure took, so no epoch is given.
      * @param lastCommits by topic-partition, the epoch of the last commit marker due there, in transaction version 2
-     * @param uncommitted its last transaction, if that was in version 1 and did not commit. From release 0.4.0
      */
     record Producer(
             String transactionalId,
@@ -141,17 +140,7 @@ public interface Quarantined {
             int epoch,
             int committedEpoch,
             boolean committedUnnumbered,
-            Map<String, Integer> lastCommits,
-            @Nullable Uncommitted uncommitted) {}
-
-    /**
-     * Times are by the coordinator's clock.
-     *
-     * @param lastCommits by topic-partition, when the producer's last commit there was decided and had all its markers
-     */
-    record Uncommitted(long beganMs, Map<String, CommitTimes> lastCommits) {}
-
-    record CommitTimes(long decidedMs, long markedMs) {}
+            Map<String, Integer> lastCommits) {}
 
     /** The producers whose lost transactions are no longer whole, since a range was purged. */
     record Purged(String link, int generation, Set<Long> producers) {}

@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a call on the wire: a body, or else an error that is a refusal or may pass. */
 public record Reply(byte @Nullable [] body, @Nullable String error, boolean refused) {
-    /** In the refusal of a call that was meant for another cluster, in every release. */
-    public static final String WRONG_CLUSTER = " answers at the address of cluster ";
-
     private static final ClassValue<Class<?>> ANSWER_TYPES = new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> call) {

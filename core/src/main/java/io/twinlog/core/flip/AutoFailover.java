@@ -91,7 +91,7 @@ final class AutoFailover {
     private CompletableFuture<?> decide(Standing witness, @Nullable Long lossMs) {
         FailoverOrder failover = new FailoverOrder(
                 job.site, pilot, link, new Operator.StartFlip(link.name(), Kind.FAILOVER, false, 0, false));
-        Optional<String> objection = objection(lossMs, witness).or(() -> failover.objection(witness));
+        Optional<String> objection = objection(lossMs).or(() -> failover.objection(witness));
         if (objection.isPresent()) {
             return record("failover-withheld", "not failing over by itself, since " + objection.get());
         }
@@ -103,11 +103,11 @@ final class AutoFailover {
         return failover.seal(order);
     }
 
-    private Optional<String> objection(@Nullable Long lossMs, Standing witness) {
-        long maxLossMs = Objects.requireNonNullElse(policy.maxLossMs(), Long.MAX_VALUE);
+    private Optional<String> objection(@Nullable Long lossMs) {
+        long maxLossMs = Objects.requireNonNullElse(policy.maxLossMs(), 0L);
         List<String> leaderless = job.site.cluster.leaderless();
         Link writer = job.contacts.livePeer();
-        if (writer != null && (!writer.state().inOffice() || writer.state().offered())) {
+        if (writer != null && !writer.state().inOffice()) {
             return Optional.of("the other cluster answers, and is not the writer");
         }
         if (link.spec().paused()) {
@@ -115,10 +115,6 @@ final class AutoFailover {
         }
         if (!leaderless.isEmpty()) {
             return Optional.of("no broker here leads " + Names.some(leaderless));
-        }
-        Optional<String> doubt = Lossless.doubt(link, witness);
-        if (policy.automatic() == FailoverPolicy.Mode.LOSSLESS && doubt.isPresent()) {
-            return doubt.map(reason -> "that would not be lossless: " + reason);
         }
         if (lossMs == null) {
             return Optional.of("it does not know how much that would lose");

@@ -7,7 +7,6 @@ import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,33 +49,7 @@ final class Diagnosis {
                 pilot.activity(),
                 standby ? contacts.witnessQuietMs() : null,
                 renewals == null ? null : renewals.quietMs(),
-                renewals == null ? null : Math.max(0, -renewals.leftMs()),
-                diagnosis.degradedBy());
-    }
-
-    /** A writer speaks of what it holds, and a standby of what a failover would report. */
-    private @Nullable String degradedBy() {
-        LinkState own = link.state();
-        if (!link.phase().writerSide()) {
-            return own.holdingSince() != null
-                    ? null
-                    : Lossless.doubt(link, contacts.witness()).orElse(null);
-        }
-        if (link.phase() == Phase.DEPOSED) {
-            return "this cluster has yet to rejoin";
-        }
-        Protection protection = own.protection();
-        if (protection.stage() == Protection.Stage.DEGRADED) {
-            return link.spec().paused()
-                    ? "mirroring is paused"
-                    : "the writer acknowledges without waiting for the standby";
-        }
-        // After a switchover the old writer has everything.
-        boolean behind = protection.sinceTerm() > 0
-                && contacts.peerIs(peer -> !peer.protection().equals(protection.at(Protection.Stage.LEVEL)));
-        return behind || protection.stage() == Protection.Stage.RETURNING
-                ? "the standby is not level yet, although writes wait for it again"
-                : null;
+                renewals == null ? null : Math.max(0, -renewals.leftMs()));
     }
 
     private void checkPhase() {
@@ -101,13 +74,7 @@ final class Diagnosis {
                                 : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
             case REJOINING ->
                 blocking("joining", "This standby does not hold a whole copy yet.", "Wait for it to catch up.");
-            case DRAINING, FENCED, PROMOTING ->
-                blocking(
-                        "flipping",
-                        "A flip is under way.",
-                        link.state().offered() && other == null
-                                ? "Bring the other cluster back, or run 'twinlog failover' here."
-                                : "Wait for it to end.");
+            case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", "Wait for it to end.");
             case FOLLOWING -> {
                 if (!armed) {
                     blocking(
@@ -180,7 +147,6 @@ final class Diagnosis {
 
     private boolean cutOff() {
         return link.state().inOffice()
-                && !link.state().offered()
                 && !contacts.writesAlone(link)
                 && !contacts.witnessKnowsPeer(link)
                 && !standbyGrants();

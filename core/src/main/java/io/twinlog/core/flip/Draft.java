@@ -8,7 +8,6 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,6 @@ final class Draft {
     private Agreement agreement;
     private @Nullable Order order;
     private @Nullable Change change;
-    private Protection protection;
 
     Draft(Link from, Phase... allowed) {
         if (!List.of(allowed).contains(from.phase())) {
@@ -38,7 +36,6 @@ final class Draft {
         agreement = from.state().agreement();
         order = from.state().order();
         change = from.state().change();
-        protection = from.state().protection();
     }
 
     Draft phase(Phase next) {
@@ -46,10 +43,10 @@ final class Draft {
         return this;
     }
 
-    /** A generation begins unarmed and degraded, unless a switchover says otherwise. */
+    /** A generation begins unarmed, unless a switchover says otherwise. */
     Draft begin(int nextGeneration) {
         generation = nextGeneration;
-        return term(0).arming(Arming.SOLO).protection(Protection.NONE);
+        return term(0).arming(Arming.SOLO);
     }
 
     Draft term(int next) {
@@ -76,20 +73,6 @@ final class Draft {
         return this;
     }
 
-    Draft protection(Protection next) {
-        protection = next;
-        return this;
-    }
-
-    Draft degrade() {
-        return protection(protection.at(Protection.Stage.DEGRADED));
-    }
-
-    /** A new term, so that the grantors can refuse a broker that has not seen it. */
-    Draft returnToHolding() {
-        return raiseTerm().protection(new Protection(Protection.Stage.RETURNING, term));
-    }
-
     Draft settings(LinkSpec nextSpec, Agreement nextAgreement) {
         spec = nextSpec;
         agreement = nextAgreement;
@@ -108,10 +91,7 @@ final class Draft {
 
     Transitions.Move because(String reason) {
         long version = from.state().version() + 1;
-        if (phase == Phase.REJOINING || (phase == Phase.FOLLOWING && arming != Arming.ARMED)) {
-            degrade();
-        }
-        LinkState state = new LinkState(version, phase, generation, term, arming, agreement, order, change, protection);
+        LinkState state = new LinkState(version, phase, generation, term, arming, agreement, order, change);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

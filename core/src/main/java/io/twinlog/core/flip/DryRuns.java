@@ -4,7 +4,6 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
@@ -13,15 +12,13 @@ import io.twinlog.core.report.FlipReport;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** What a flip would report if it ran now. Nothing is changed. */
 final class DryRuns {
     private DryRuns() {}
 
     /** A switchover first catches up, so for it the cuts only show how far the standby is, and nothing is dropped. */
-    static CompletableFuture<Operator.Progress> promotion(
-            Site site, Link link, Order order, LeaseCalls.@Nullable Standing witness) {
+    static CompletableFuture<Operator.Progress> promotion(Site site, Link link, Order order) {
         boolean lossy = order.kind() == FlipReport.Kind.FAILOVER;
         Findings found = new Findings();
         Set<PartitionId> partitions = Rounds.partitions(site, link);
@@ -40,10 +37,7 @@ final class DryRuns {
                     FlipReport report =
                             Reports.of(link, order, generation, true, lossy ? found : new Findings(), Map.of());
                     Cuts cuts = found.toCuts(generation, lossy, order.keepsTransactions(), partitions);
-                    return done(Reports.withCuts(
-                            report.judged(lossy ? found.doubt(link, order.vouched() ? null : witness, cuts) : null),
-                            cuts,
-                            site.cluster.topics(link.name())));
+                    return done(Reports.withCuts(report, cuts, site.cluster.topics(link.name())));
                 });
     }
 

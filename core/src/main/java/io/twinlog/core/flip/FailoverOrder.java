@@ -14,7 +14,6 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.report.FlipReport.Kind;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,21 +23,14 @@ final class FailoverOrder {
     private final Site site;
     private final Pilot pilot;
     private final Contacts contacts;
-    private final Link stored;
-
-    /** As it is judged: a writer that has offered the link counts as having handed over. */
     private final Link link;
-
     private final Operator.StartFlip call;
 
     FailoverOrder(Site site, Pilot pilot, Link link, Operator.StartFlip call) {
         this.site = site;
         this.pilot = pilot;
         this.contacts = pilot.contacts;
-        stored = link;
-        Order offer = link.state().offered() ? link.state().order() : null;
-        this.link =
-                offer == null ? link : Transitions.handOver(link, offer, true).to();
+        this.link = link;
         this.call = call;
     }
 
@@ -62,19 +54,14 @@ final class FailoverOrder {
                         .thenCompose(
                                 allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
                         .thenCompose(allowed -> call.dryRun()
-                                ? DryRuns.promotion(site, link, allowed, witness)
+                                ? DryRuns.promotion(site, link, allowed)
                                 : seal(pilot.times.checked(allowed))))
                 .thenCompose(progress -> progress);
     }
 
     private void checkPhase() {
         Link peer = contacts.livePeer();
-        if (peer != null && peer.state().offered() && !call.deposeLiveWriter() && !call.dryRun()) {
-            throw new Refusal(
-                    "The writer of link '" + link.name() + "' is handing it over, and a failover would lose what "
-                            + "has yet to arrive. Wait for the switchover, or repeat with --depose-live-writer.");
-        }
-        boolean stalemate = peer != null && Stalemate.between(stored, peer);
+        boolean stalemate = peer != null && Stalemate.between(link, peer);
         if (peer != null && stalemate && !Stalemate.favours(link, peer)) {
             throw new Refusal("The other cluster has the later copy of link '" + link.name() + "'; fail over there.");
         }
@@ -100,12 +87,9 @@ final class FailoverOrder {
         int sealed = link.phase() == Phase.DEPOSED ? successorsLastGeneration() : link.generation();
         FlipOrders.checkGenerationsLeft(link, sealed);
         Transitions.Move move = link.phase() == Phase.REJOINING || link.phase() == Phase.DEPOSED
-                ? Transitions.takeBack(stored, order, sealed)
+                ? Transitions.takeBack(link, order, sealed)
                 : Transitions.seal(link, order);
-        Order undone = link.state().justHandedOver() ? link.state().order() : null;
-        return site.commit(
-                        order.vouched() || hasNoRival() ? move.aloneAt(new Ticket(sealed + 1, 0)) : move,
-                        undone == null ? Map.of() : Handover.abandoned(undone))
+        return site.commit(order.vouched() || hasNoRival() ? move.aloneAt(new Ticket(sealed + 1, 0)) : move)
                 .thenApply(committed -> FlipOrders.begun(link, sealed + 1));
     }
 
@@ -125,17 +109,16 @@ final class FailoverOrder {
     private boolean hasNoRival() {
         return contacts.isConfirmed(link)
                 && (link.state().justHandedOver()
-                        || (contacts.outlastsInvitations(link)
-                                && contacts.peerIs(writer ->
-                                        writer.ticket().equals(link.state().ticket())
-                                                && writer.phase().takesWrites())));
+                        || contacts.peerIs(
+                                writer -> writer.ticket().equals(link.state().ticket())
+                                        && writer.phase().takesWrites()));
     }
 
     private CompletableFuture<Boolean> peerLeads() {
-        return contacts.exchange(stored, false)
+        return contacts.exchange(link, false)
                 .handle((news, failure) -> failure == null
                         && news.link() != null
-                        && !(Stalemate.between(stored, news.link()) && Stalemate.favours(stored, news.link())));
+                        && !(Stalemate.between(link, news.link()) && Stalemate.favours(link, news.link())));
     }
 
     private CompletableFuture<Done> writerIsSilent(boolean underWay, @Nullable Standing witness) {
@@ -165,7 +148,7 @@ final class FailoverOrder {
             return Optional.of("this cluster was deposed, and lacks all that was written since");
         }
         Link peer = contacts.livePeer();
-        if (peer != null && peer.generation() > link.generation() && Stalemate.between(stored, peer)) {
+        if (peer != null && peer.generation() > link.generation() && Stalemate.between(link, peer)) {
             return Optional.of("the other cluster was rejoining a generation that this one has forgotten");
         }
         if (witness != null && isBehind(witness)) {

@@ -4,7 +4,6 @@ import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -19,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -62,18 +60,6 @@ final class Findings {
     /** The old writer may have acknowledged writes until this wall-clock time. */
     void leaseEnds(long wallMs) {
         leaseEndedMs = Math.max(wallMs, Objects.requireNonNullElse(leaseEndedMs, wallMs));
-    }
-
-    /**
-     * Why a failover with these findings is not lossless; null if it is.
-     *
-     * @param witness as in {@link Lossless#doubt}
-     */
-    @Nullable
-    String doubt(Link standby, LeaseCalls.@Nullable Standing witness, Cuts made) {
-        return Lossless.doubt(standby, witness)
-                .or(() -> Optional.ofNullable(keptUntilMs == null ? Lossless.COPIES_UNKNOWN : null))
-                .orElse(made.pending().isEmpty() ? null : Lossless.UNCUT);
     }
 
     FlipReport.@Nullable LossWindow lossWindow() {

@@ -10,7 +10,6 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -30,7 +29,6 @@ final class Job {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
     private static final Duration RECHECK = Duration.ofSeconds(5);
-    private static final String NO_PHASE = "";
 
     final Site site;
     final Link link;
@@ -38,10 +36,7 @@ final class Job {
     final Timeline timeline;
     private boolean dropped;
     private @Nullable String activity;
-    private final Map<String, String> obstacles = new HashMap<>();
-
-    /** What the phases that are running do, the oldest first. */
-    private final List<String> phases = new ArrayList<>();
+    private @Nullable String obstacle;
 
     Job(Site site, Link link, Contacts contacts, Timeline timeline) {
         this.site = site;
@@ -58,13 +53,12 @@ final class Job {
     /** What the job is doing and what is in its way; null if it has nothing to do. */
     @Nullable
     String activity() {
-        String obstacle = obstacles.getOrDefault(activity, obstacles.get(NO_PHASE));
         return obstacle == null || activity == null ? activity : activity + " (" + obstacle + ")";
     }
 
     void doing(@Nullable String what) {
         activity = what;
-        obstacles.remove(NO_PHASE);
+        obstacle = null;
         site.signal();
     }
 
@@ -84,29 +78,18 @@ final class Job {
 
     /** Tries until it works, for as long as the job lasts. */
     <R> CompletableFuture<R> retry(Supplier<CompletableFuture<R>> attempt) {
-        return retry(NO_PHASE, attempt);
+        CompletableFuture<R> result = new CompletableFuture<>();
+        retry(attempt, FIRST_PAUSE, result);
+        return result;
     }
 
     /** A named and timed phase, which is tried until it works. */
     <R> CompletableFuture<R> phase(String name, String what, Supplier<CompletableFuture<R>> attempt) {
-        phases.add(what);
-        doing(phases.get(0));
-        return timed(name, () -> retry(what, attempt)).thenApply(result -> {
-            phases.remove(what);
-            obstacles.remove(what);
-            if (!phases.isEmpty()) {
-                doing(phases.get(0));
-            }
-            return result;
-        });
+        doing(what);
+        return timed(name, () -> retry(attempt));
     }
 
     <R> CompletableFuture<R> timed(String name, Supplier<CompletableFuture<R>> work) {
-        return timed(link, timeline, name, work);
-    }
-
-    static <R> CompletableFuture<R> timed(
-            Link link, Timeline timeline, String name, Supplier<CompletableFuture<R>> work) {
         LOG.info("Flip step: link={} step={}", link.name(), name);
         return timeline.time(name, work);
     }
@@ -143,14 +126,7 @@ final class Job {
                 });
     }
 
-    private <R> CompletableFuture<R> retry(String phase, Supplier<CompletableFuture<R>> attempt) {
-        CompletableFuture<R> result = new CompletableFuture<>();
-        retry(phase, attempt, FIRST_PAUSE, result);
-        return result;
-    }
-
-    private <R> void retry(
-            String phase, Supplier<CompletableFuture<R>> attempt, Duration pause, CompletableFuture<R> result) {
+    private <R> void retry(Supplier<CompletableFuture<R>> attempt, Duration pause, CompletableFuture<R> result) {
         whileCurrent(completedFuture(Done.DONE).thenCompose(start -> attempt.get()))
                 .whenComplete((value, failure) -> {
                     if (failure == null) {
@@ -158,16 +134,13 @@ final class Job {
                         return;
                     }
                     String cause = Words.cause(failure);
-                    if (!cause.equals(obstacles.put(phase, cause)) && pause.equals(LONGEST_PAUSE)) {
-                        LOG.info(
-                                "Link is waiting: link={} activity=\"{}\" cause=\"{}\"",
-                                link.name(),
-                                phase.equals(NO_PHASE) ? activity : phase,
-                                cause);
+                    if (!cause.equals(obstacle) && pause.equals(LONGEST_PAUSE)) {
+                        LOG.info("Link is waiting: link={} activity=\"{}\" cause=\"{}\"", link.name(), activity, cause);
                     }
+                    obstacle = cause;
                     Duration doubled = pause.multipliedBy(2);
                     Duration next = doubled.compareTo(LONGEST_PAUSE) < 0 ? doubled : LONGEST_PAUSE;
-                    sleep(pause).thenRun(() -> retry(phase, attempt, next, result));
+                    sleep(pause).thenRun(() -> retry(attempt, next, result));
                 });
     }
 

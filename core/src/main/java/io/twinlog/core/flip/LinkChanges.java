@@ -91,13 +91,6 @@ final class LinkChanges {
             throw Words.notWriting(link);
         }
         LinkSpec spec = Specs.altered(link.spec(), call);
-        if (spec.paused()
-                && !link.spec().paused()
-                && spec.zeroLoss().selectsAny()
-                && spec.zeroLoss().degradeAfterMs() == null) {
-            throw new Refusal("Pausing link '" + link.name() + "' would stop every write to its zero-loss topics; "
-                    + "to let them go on asynchronously, first run 'twinlog link alter --degrade-after 10s'.");
-        }
         String before = link.state().agreement().peerWitness();
         String peerWitness = Objects.requireNonNullElse(
                 call.peerWitness(), spec.witness().equals(link.spec().witness()) ? before : spec.witness());

@@ -77,7 +77,6 @@ final class Logbook {
 
     Logbook cuts(Cuts cuts) {
         attachments.put(Cuts.KEY, Json.write(cuts));
-        attachments.put(Invitations.KEY, "");
         return this;
     }
 

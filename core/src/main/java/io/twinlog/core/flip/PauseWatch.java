@@ -27,7 +27,7 @@ final class PauseWatch {
         Map<UUID, Timeline> current = new HashMap<>();
         for (Link link : site.cluster.links()) {
             Order order = link.state().order();
-            if (order != null && link.state().inOffice() && !link.state().offered()) {
+            if (order != null && link.state().inOffice()) {
                 Timeline timeline =
                         Objects.requireNonNullElseGet(pauses.get(order.id()), () -> new Timeline(site.loop, order));
                 current.put(order.id(), timeline);

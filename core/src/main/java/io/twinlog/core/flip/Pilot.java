@@ -10,6 +10,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Ticket;
+import io.twinlog.core.report.FlipReport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -24,7 +25,6 @@ final class Pilot {
 
     final Contacts contacts;
     final FlipTimes times;
-    final Invitations invitations;
     private final Site site;
     private final UUID id;
     private final Driver.Archive archive;
@@ -39,8 +39,7 @@ final class Pilot {
         this.site = site;
         this.id = id;
         this.archive = archive;
-        invitations = new Invitations(site);
-        contacts = new Contacts(site, invitations, this::onNews);
+        contacts = new Contacts(site, this::onNews);
         times = new FlipTimes(site);
     }
 
@@ -66,17 +65,19 @@ final class Pilot {
         react(link);
     }
 
-    /** Keeps a switchover's final point while its offer is stored. */
-    void keepFinalPoint(Link fenced, Positions point) {
-        finalPoint = new FinalPoint(fenced.state().ticket(), point);
+    void adopted(Link standby, Positions point) {
+        finalPoint = new FinalPoint(standby.state().ticket(), point);
     }
 
-    /** The final point of this offer, if this driver took it. */
-    Positions takeFinalPoint(Link offered) {
+    /** Where this switchover's logs end, if this driver was the one that was told. */
+    private Positions endsFor(Link promoting, Order order) {
         FinalPoint last = finalPoint;
         finalPoint = null;
-        Ticket fenced = new Ticket(offered.generation(), offered.state().term());
-        return last != null && last.fenced().equals(fenced) ? last.ends() : Positions.NONE;
+        return last != null
+                        && last.fenced().equals(new Ticket(promoting.generation(), order.fencedTerm()))
+                        && order.kind() == FlipReport.Kind.SWITCHOVER
+                ? last.ends()
+                : Positions.NONE;
     }
 
     void stop() {
@@ -106,13 +107,10 @@ final class Pilot {
         CompletableFuture<?> work =
                 switch (next.link.phase()) {
                     case WRITING -> new Upkeep(next, archive).run();
-                    case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order)).run(this);
+                    case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order)).run();
                     case REJOINING -> new Rejoin(next, archive).run(this);
-                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
-                    case FOLLOWING ->
-                        new AutoFailover(next, this, archive)
-                                .run()
-                                .thenCompose(watching -> new Protecting(next).asStandby());
+                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order), endsFor(next.link, order));
+                    case FOLLOWING -> new AutoFailover(next, this, archive).run();
                     case DEPOSED -> completedFuture(Done.DONE);
                 };
         return work.thenApply(ended -> Done.DONE);
@@ -131,22 +129,16 @@ final class Pilot {
         }
         Transitions.react(link, contacts.peer(), contacts.witnessFloor()).ifPresent(move -> {
             reacting = true;
-            site.commit(move, event(move)).whenComplete((stored, failure) -> {
+            Map<String, String> event = move.to().phase() == Phase.DEPOSED
+                    ? Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".")
+                    : Map.of();
+            site.commit(move, event).whenComplete((stored, failure) -> {
                 reacting = false;
                 if (failure == null) {
                     onNews();
                 }
             });
         });
-    }
-
-    private Map<String, String> event(Transitions.Move move) {
-        Link link = move.from();
-        if (move.to().phase() == Phase.DEPOSED) {
-            return Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".");
-        }
-        Order order = link.state().order();
-        return order != null && link.state().offered() ? Handover.handedOver(site, link, order) : Map.of();
     }
 
     private void flush(Link link) {

@@ -11,7 +11,6 @@ import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.ZeroLoss;
 import java.util.concurrent.CompletableFuture;
 
 /** Changes a link's {@link FailoverPolicy}. The writer decides, like any shared setting. */
@@ -47,7 +46,7 @@ final class PolicyChanges {
         String summary = "The failover policy was set to " + describe(next) + " by " + orderedBy + ".";
         CompletableFuture<Link> stored = next.equals(before)
                 ? completedFuture(link)
-                : upgraded(link, next.protocol())
+                : upgraded(link)
                         .thenCompose(all -> site.commit(
                                 Transitions.tune(link, link.spec().with(next), orderedBy),
                                 Logbook.note(site, link, "link-altered", summary)));
@@ -55,17 +54,13 @@ final class PolicyChanges {
     }
 
     /** A new link has yet to hear from everyone. */
-    private CompletableFuture<Done> upgraded(Link link, int protocol) {
-        // A writer that restarted has heard nobody, and must still be able to degrade while its standby is gone.
-        boolean inUse =
-                protocol == ProtocolVersion.FOURTH && link.spec().failover().protocol() == protocol;
-        boolean leaves = protocol < link.spec().failover().protocol();
-        return site.await(() -> inUse || leaves || site.cluster.protocolWith(link) >= protocol, Site.LONG.dividedBy(3))
+    private CompletableFuture<Done> upgraded(Link link) {
+        return site.await(() -> site.cluster.protocolWith(link) >= ProtocolVersion.THIRD, Site.LONG.dividedBy(3))
                 .thenApply(all -> {
                     if (!all) {
-                        throw new Refusal("These settings need release 0." + protocol
-                                + ".0 or later on both clusters and the witness; "
-                                + "'twinlog status' shows which is older or silent.");
+                        throw new Refusal(
+                                "These settings need release 0.3.0 or later on both clusters and the witness; "
+                                        + "'twinlog status' shows which is older or silent.");
                     }
                     return Done.DONE;
                 });
@@ -90,16 +85,6 @@ final class PolicyChanges {
     private static String describe(FailoverPolicy policy) {
         return "automatic failover " + Words.of(policy.automatic())
                 + (policy.maxLossMs() == null ? "" : " within " + policy.maxLossMs() + " ms")
-                + " and a lease of " + policy.leaseMs() + " ms" + describe(policy.zeroLoss());
-    }
-
-    private static String describe(ZeroLoss zeroLoss) {
-        return !zeroLoss.selectsAny()
-                ? ""
-                : ", with zero loss for topics " + zeroLoss.topics().include() + " and groups "
-                        + zeroLoss.groups().include()
-                        + (zeroLoss.degradeAfterMs() == null
-                                ? ""
-                                : ", degrading after " + zeroLoss.degradeAfterMs() + " ms");
+                + " and a lease of " + policy.leaseMs() + " ms";
     }
 }

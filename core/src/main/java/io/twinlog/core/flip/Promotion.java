@@ -13,10 +13,13 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -43,17 +46,18 @@ final class Promotion {
     private boolean transactionsSettled;
     private boolean transactionsWait;
 
-    /** The witness's answer to the seal. */
-    private LeaseCalls.@Nullable Standing sealed;
-
     Promotion(Job job) {
         this.job = job;
         this.link = job.link;
         stragglers = new Stragglers(job.site);
     }
 
-    /** For a link in PROMOTING. */
-    CompletableFuture<Link> run(Order order) {
+    /**
+     * For a link in PROMOTING.
+     *
+     * @param ends a switchover's final point, as far as it is known
+     */
+    CompletableFuture<Link> run(Order order, Positions ends) {
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
@@ -65,28 +69,34 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
-        CompletableFuture<Done> cutting =
-                job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest));
-        // A switchover that aborts nothing lowers no offset, so the coordinators need neither the cuts nor the leaders.
-        CompletableFuture<Cuts> settling = !failover && order.keepsTransactions()
-                ? settlePhase(new Cuts(generation, false, Positions.NONE, Set.of(), Set.of(), true), order)
-                : null;
-        return cutting.thenApply(cut -> found.toCuts(
+        Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
+        return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
+                .thenApply(cut -> found.toCuts(
                         generation,
                         failover && !order.resumes(),
                         order.keepsTransactions(),
                         Rounds.partitions(job.site, link)))
-                .thenCompose(cuts -> settling == null ? settlePhase(cuts, order) : settling.thenApply(settled -> cuts))
+                .thenCompose(cuts -> settling.isEmpty()
+                        ? settlePhase(cuts, order)
+                        : settling.get()
+                                .thenCompose(foreseen -> foreseen.equals(cuts)
+                                        ? completedFuture(cuts)
+                                        : settleGroups(cuts).thenApply(clamped -> cuts)))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
-                    return commit(
-                            Transitions.open(link),
-                            cuts,
-                            report,
-                            fenced.thenApply(safe -> job.timeline.whole()),
-                            () -> found.doubt(link, sealed, cuts));
+                    return commit(Transitions.open(link), cuts, report, fenced.thenApply(safe -> job.timeline.whole()));
                 });
+    }
+
+    /** A switchover that aborts nothing cuts each log at its end, so the coordinators need not wait for the leaders. */
+    private Optional<Cuts> foreseenCuts(Order order, Positions ends) {
+        Map<PartitionId, Position> linked = new HashMap<>(ends.byPartition());
+        Set<PartitionId> partitions = Rounds.partitions(job.site, link);
+        linked.keySet().retainAll(partitions);
+        return order.keepsTransactions() && !ends.equals(Positions.NONE) && linked.size() == partitions.size()
+                ? Optional.of(new Cuts(link.generation() + 1, false, new Positions(linked), Set.of(), Set.of(), true))
+                : Optional.empty();
     }
 
     private CompletableFuture<Cuts> settlePhase(Cuts cuts, Order order) {
@@ -108,8 +118,7 @@ final class Promotion {
                                 Transitions.cutLate(link),
                                 cuts,
                                 Reports.of(link, order, report.generation(), false, found, Map.of()),
-                                completedFuture(report.phaseMs()),
-                                () -> Lossless.afterLateCuts(report, cuts, job.site.loop.wallMillis()))));
+                                completedFuture(report.phaseMs()))));
     }
 
     /**
@@ -130,7 +139,6 @@ final class Promotion {
                 .applyToEither(whole, done -> done)
                 .thenCompose(over -> whole.isDone() ? outlast(0) : completedFuture(over));
         return job.timed("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
-                .whenComplete((witness, failure) -> sealed = witness)
                 .thenCompose(witness ->
                         job.timed("lease_wait", () -> outlast(witness.left()).thenCompose(over -> standbys)));
     }
@@ -211,26 +219,16 @@ final class Promotion {
         return job.retry(() -> enough.isDone() ? enough : round.get()).applyToEither(job.sleep(LIMIT), done -> done);
     }
 
-    /**
-     * @param timed the phases, once the move is due
-     * @param doubt then, why a failover is not lossless
-     */
+    /** @param timed the phases, once the move is due */
     private CompletableFuture<Link> commit(
-            Transitions.Move move,
-            Cuts cuts,
-            FlipReport report,
-            CompletableFuture<Map<String, Long>> timed,
-            Supplier<@Nullable String> doubt) {
+            Transitions.Move move, Cuts cuts, FlipReport report, CompletableFuture<Map<String, Long>> timed) {
         return ReportSlices.store(job, report)
                 .thenCompose(slices -> timed.thenCompose(phases -> job.commit(
                         move,
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
                                 .unsettled(transactionsWait, cuts.generation())
-                                .report(
-                                        report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null)
-                                                .judged(cuts.lossy() ? doubt.get() : null),
-                                        slices)
+                                .report(report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null), slices)
                                 .attachments())));
     }
 }

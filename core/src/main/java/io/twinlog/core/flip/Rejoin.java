@@ -1,20 +1,17 @@
 package io.twinlog.core.flip;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,6 +34,7 @@ final class Rejoin {
     /** It lets the writer open and clients cross, so that its epoch jump does not slow the brokers that redirect clients. */
     CompletableFuture<Link> run(Pilot pilot) {
         TakeBack takeBack = new TakeBack(job);
+        LinkVersion at = link.at();
         Order order = link.state().order();
         if (order != null && link.state().takingBack()) {
             return takeBack.finish(order);
@@ -51,53 +49,30 @@ final class Rejoin {
                                 && !Transitions.isArmedWrongly(link.state(), peer)))
                 .thenCompose(open -> job.sleep(link.state().justHandedOver() ? clientsHeadStart() : Duration.ZERO))
                 .thenCompose(crossed -> takeBack.awaitLeasedWriter())
-                .thenCompose(leased -> reconcile())
+                .thenCompose(leased -> endOwnGeneration(job))
+                .thenCompose(ended -> job.phase(
+                        "topics",
+                        "matching the writer's topics",
+                        () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(at, false), Site.LONG)
+                                .thenAccept(topics -> found.suffixes.addAll(topics.suffixes()))))
+                .thenCompose(matched -> reconcilePartitions())
+                .thenCompose(truncated -> job.phase(
+                        "groups",
+                        "replacing group offsets",
+                        Rounds.coordinators(job.site, new Steps.ReconcileGroups(at), names -> {})))
+                .thenCompose(replaced -> job.phase(
+                        "usable_point",
+                        "catching up to a recovery point",
+                        () -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(at), Site.LONG)))
                 .thenCompose(usable -> findLostCommits())
                 .thenCompose(judged -> follow());
-    }
-
-    /**
-     * The brokers align, follow and take points by themselves once the epochs are raised, so the steps that wait for that
-     * run side by side. Each judges the writer's topics, and so comes after those.
-     */
-    private CompletableFuture<?> reconcile() {
-        CompletableFuture<Done> raised = raiseEpochs(job);
-        CompletableFuture<Done> retired = raised.thenCompose(done -> retireTransactions(job));
-        // Only a failover leaves topics to set aside, and their account needs the coordinators' notes.
-        CompletableFuture<Done> due = link.state().justHandedOver() ? completedFuture(Done.DONE) : retired;
-        return due.thenCompose(done -> matchTopics())
-                .thenCombine(raised, (matched, done) -> done)
-                .thenCompose(
-                        done -> Futures.all(List.of(retired, reconcilePartitions(), replaceGroups(), awaitPoint())));
-    }
-
-    private CompletableFuture<Void> matchTopics() {
-        return job.phase(
-                "topics",
-                "matching the writer's topics",
-                () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)
-                        .thenAccept(topics -> found.suffixes.addAll(topics.suffixes())));
-    }
-
-    private CompletableFuture<Done> replaceGroups() {
-        return job.phase(
-                "groups",
-                "replacing group offsets",
-                Rounds.coordinators(job.site, new Steps.ReconcileGroups(link.at()), names -> {}));
-    }
-
-    private CompletableFuture<Done> awaitPoint() {
-        return job.phase(
-                "usable_point",
-                "catching up to a recovery point",
-                () -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(link.at()), Site.LONG));
     }
 
     /** As late as it can be, since producers ask the new writer when they please. A switchover loses none. */
     private CompletableFuture<?> findLostCommits() {
         Order order = link.state().order();
         return order == null || order.kind() != FlipReport.Kind.REJOIN
-                ? completedFuture(Done.DONE)
+                ? CompletableFuture.completedFuture(Done.DONE)
                 : job.retry(() -> job.call(Address.DRIVER, new Steps.FindLostCommits(link.at()), Site.LONG))
                         .thenAccept(lost -> found.lostCommits.addAll(lost.transactionalIds()));
     }
@@ -112,14 +87,12 @@ final class Rejoin {
 
     /** Leaves nothing running of what this cluster did as the writer. */
     static CompletableFuture<Done> endOwnGeneration(Job job) {
-        return raiseEpochs(job).thenCompose(raised -> retireTransactions(job));
-    }
-
-    private static CompletableFuture<Done> retireTransactions(Job job) {
-        return job.phase(
-                "retire_transactions",
-                "overwriting old transactions",
-                Rounds.coordinators(job.site, new Steps.RetireTransactions(job.link.at()), names -> {}));
+        LinkVersion at = job.link.at();
+        return raiseEpochs(job)
+                .thenCompose(raised -> job.phase(
+                        "retire_transactions",
+                        "overwriting old transactions",
+                        Rounds.coordinators(job.site, new Steps.RetireTransactions(at), names -> {})));
     }
 
     static CompletableFuture<Done> raiseEpochs(Job job) {

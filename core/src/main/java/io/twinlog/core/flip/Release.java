@@ -1,17 +1,12 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.Futures;
-import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntFunction;
 
 /**
  * Ends the copies of the topics that leave a link, with the cut of a failover. No marker will reach them any more, so
@@ -31,29 +26,11 @@ final class Release {
 
     CompletableFuture<?> run(Change change) {
         return Rejoin.endOwnGeneration(job)
-                .thenCompose(ended -> change.kind() == Change.Kind.DELETE
-                        ? job.phase("abort_offsets", "aborting the old transactions' offsets", this::abortOffsets)
-                        : CompletableFuture.completedFuture(Done.DONE))
-                .thenCompose(aborted -> job.phase("release", "cutting the copies that leave the link", this::cutRest))
+                .thenCompose(ended -> job.phase("release", "cutting the copies that leave the link", this::cutRest))
                 .thenCompose(cut -> change.kind() == Change.Kind.DELETE
                         ? job.retry(() -> Logbook.remove(
                                 job.site, link, archive, "The link was deleted by " + change.orderedBy() + "."))
                         : job.commit(Transitions.released(link, change)).thenApply(stored -> Done.DONE));
-    }
-
-    /** A rejoin does this only once it has read the new writer's groups. A release before 0.4.0 lacks the step. */
-    private CompletableFuture<Done> abortOffsets() {
-        Steps.AbortOffsets step = new Steps.AbortOffsets(link.at());
-        AtomicBoolean unsupported = new AtomicBoolean();
-        IntFunction<CompletableFuture<Steps.Coordinated>> ask = id -> job.site
-                .call(new Address.Broker(id), step, Site.LONG)
-                .whenComplete((answer, failure) -> unsupported.compareAndSet(
-                        false, failure != null && Futures.cause(failure) instanceof Unsupported));
-        return Rounds.coordinators(job.site, ask, names -> {})
-                .get()
-                .exceptionallyCompose(failure -> unsupported.get()
-                        ? CompletableFuture.completedFuture(Done.DONE)
-                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Done> cutRest() {

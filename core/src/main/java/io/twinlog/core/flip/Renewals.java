@@ -28,7 +28,10 @@ record Renewals(long quietMs, long leftMs) {
         if (witness == null) {
             return new Renewals(quietMs, own.left());
         }
-        return new Renewals(Math.min(quietMs, witness.quietMs()), Math.max(own.left(), witness.left()));
+        // Release 0.1.0 says 0 for ever, and a later witness only if it has just granted.
+        boolean told = witness.leftMs() != null || witness.quietMs() > 0;
+        return new Renewals(
+                told ? Math.min(quietMs, witness.quietMs()) : quietMs, Math.max(own.left(), witness.left()));
     }
 
     /**

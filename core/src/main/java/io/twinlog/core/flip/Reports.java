@@ -39,9 +39,7 @@ final class Reports {
                 phaseMs,
                 order.kind() == FlipReport.Kind.FAILOVER ? found.gaps : List.of(),
                 List.copyOf(found.lostCommits),
-                found.lossWindow(),
-                order.kind() == FlipReport.Kind.SWITCHOVER ? Boolean.TRUE : null,
-                null);
+                found.lossWindow());
     }
 
     static FlipReport withoutLists(FlipReport report) {
@@ -60,9 +58,7 @@ final class Reports {
                 report.phaseMs(),
                 null,
                 List.of(),
-                report.lossWindow(),
-                report.lossless(),
-                report.doubt());
+                report.lossWindow());
     }
 
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
@@ -96,8 +92,6 @@ final class Reports {
                 report.phaseMs(),
                 report.gaps(),
                 report.lostCommits(),
-                report.lossWindow(),
-                report.lossless(),
-                report.doubt());
+                report.lossWindow());
     }
 }

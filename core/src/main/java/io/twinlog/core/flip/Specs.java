@@ -33,12 +33,6 @@ final class Specs {
                 shared.failover());
     }
 
-    /** Whether two sides' settings differ, but only in what changes without disarming. */
-    static boolean isTunedOtherwise(LinkSpec own, LinkSpec theirs) {
-        return sameMembers(own, theirs)
-                && !own.equals(seenFrom(theirs, own.peerClusterId(), own.peerBootstrap(), own.witness()));
-    }
-
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
         return seenFrom(spec, spec.peerClusterId(), peerBootstrap, spec.witness());
     }

@@ -28,8 +28,7 @@ final class TakeBack {
     /** A new writer that renews later than this after the handover has opened. */
     private static final long OPENING_MS = LeaseRules.LEASED_PROMOTION.toMillis() + 1000;
 
-    /** No take-back comes sooner, so a shorter timeout needs a handover that can reopen. */
-    static final Duration HEAD_START = Duration.ofSeconds(1);
+    private static final Duration HEAD_START = Duration.ofSeconds(1);
 
     private final Job job;
     private final Link link;
@@ -39,10 +38,9 @@ final class TakeBack {
         this.link = job.link;
     }
 
-    /** Only the driver that handed over knows when that was. Another acts only on an offer that it sees was not taken. */
+    /** Only the driver that handed over knows when that was. After any other, it takes an operator's failover. */
     void afterTimeout(Order switchover, Pilot pilot) {
-        if (link.state().arming() == Arming.ARMED
-                && (link.state().offered() || job.timeline.sinceHandoverMs() != null)) {
+        if (link.state().arming() == Arming.ARMED && job.timeline.sinceHandoverMs() != null) {
             job.sleep(HEAD_START)
                     .thenCompose(least -> job.sleep(job.timeline.left(Duration.ofMillis(switchover.timeoutMs()))))
                     .thenRun(() -> watch(switchover, pilot));
@@ -56,7 +54,7 @@ final class TakeBack {
                     boolean stopped = renewals.quietMs()
                             >= LeaseRules.silence(link.spec()).toMillis();
                     if (mayHaveOpened(renewals)) {
-                        return completedFuture(!link.state().offered());
+                        return completedFuture(true);
                     }
                     return stopped && failover.objection(witness).isEmpty()
                             ? failover.seal(switchover.takenBackBy(ORDERED_BY)).thenApply(ordered -> true)
@@ -73,13 +71,9 @@ final class TakeBack {
 
     private boolean mayHaveOpened(Renewals renewals) {
         Long sinceMs = job.timeline.sinceHandoverMs();
-        if (sinceMs == null) {
-            Link peer = job.contacts.livePeer();
-            return peer == null || !peer.phase().mirrors() || renewals.quietMs() < RECENT_MS;
-        }
-        int handedOver = link.state().ticket().generation();
-        return sinceMs - renewals.quietMs() > OPENING_MS
-                || job.contacts.peerIs(peer -> peer.phase().writerSide() && peer.generation() >= handedOver);
+        return sinceMs == null
+                || sinceMs - renewals.quietMs() > OPENING_MS
+                || job.contacts.peerIs(peer -> peer.phase().writerSide() && peer.generation() >= link.generation());
     }
 
     /** For a link that is being taken back. Its ticket has sealed this cluster, and here seals the witness. */

@@ -2,7 +2,6 @@ package io.twinlog.core.flip;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
 import java.util.Locale;
 
@@ -26,23 +25,16 @@ final class Words {
     }
 
     static Refusal switchoverAbandoned(Link link) {
-        return new Refusal("The switchover of link '" + link.name() + "' " + Operator.Progress.REOPENED
-                + "; 'twinlog history' on the writer says what held it up.");
+        return new Refusal("The switchover of link '" + link.name() + "' ran out of time, so the writer "
+                + "reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
     }
 
     /** Why a cluster that is not at rest as the writer cannot do what the writer does. */
     static Refusal notWriting(Link link) {
-        if (link.state().offered()) {
-            return new Refusal("This cluster has handed link '" + link.name()
-                    + "' over; if the other one is lost, take " + "it back with 'twinlog failover' here first.");
-        }
         String state =
                 switch (link.phase()) {
                     case WRITING -> "is being changed; wait until 'twinlog status' shows that this has ended";
-                    case DRAINING, FENCED, PROMOTING ->
-                        link.state().offered()
-                                ? "was offered to the other cluster in a switchover; if that one is lost, first run 'twinlog failover' here"
-                                : "is in the middle of a flip; wait until it has ended";
+                    case DRAINING, FENCED, PROMOTING -> "is in the middle of a flip; wait until it has ended";
                     case DEPOSED -> "has a later writer than this cluster; run 'twinlog rejoin' here first";
                     case REJOINING, FOLLOWING -> "has this cluster as its standby; run the command on the writer";
                 };

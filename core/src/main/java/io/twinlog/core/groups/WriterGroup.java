@@ -94,7 +94,7 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
     }
 
     /** Its members' own positions are all that it has: dismissed, they would skip to the end by default. */
-    public boolean hasNowhereToResume() {
+    private boolean hasNowhereToResume() {
         return offsets.isEmpty() && !transactional;
     }
 }

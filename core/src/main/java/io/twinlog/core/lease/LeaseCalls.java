@@ -1,12 +1,9 @@
 package io.twinlog.core.lease;
 
 import io.twinlog.core.call.Call;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
-import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Ticket;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -18,26 +15,13 @@ public interface LeaseCalls {
      * To any broker of the standby.
      *
      * @param leaseMs how long the broker will go by the grant; 0 for the longest, as before release 0.3.0
-     * @param holdingSince as in {@link LinkState#holdingSince}; null asks for a degraded lease
      */
-    record AskStandby(
-            UUID link,
-            Ticket ticket,
-            long leaseMs,
-            @Nullable Integer holdingSince) implements Call<Grant> {}
-
-    /** To each broker of the writer: returns once it has been granted a lease in this state of the link, or a later one. */
-    record ConfirmLease(LinkVersion link) implements Call<Done> {}
+    record AskStandby(UUID link, Ticket ticket, long leaseMs) implements Call<Grant> {}
 
     /** @param peerClusterId the other cluster, which must have introduced itself */
-    record AskWitness(
-            Seat seat,
-            String peerClusterId,
-            Ticket ticket,
-            long leaseMs,
-            @Nullable Integer holdingSince) implements Call<Grant> {
+    record AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs) implements Call<Grant> {
         public AskWitness(Seat seat, String peerClusterId, Ticket ticket) {
-            this(seat, peerClusterId, ticket, 0, null);
+            this(seat, peerClusterId, ticket, 0);
         }
     }
 
@@ -83,15 +67,13 @@ public interface LeaseCalls {
             Ticket floor,
             boolean alone,
             @Nullable UUID boot,
-            boolean mirrors,
-            @Nullable Integer holdingSince)
-            implements Call<Standing> {
+            boolean mirrors) implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
 
         public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
-            this(seat, clusterId, floor, alone, boot, false, null);
+            this(seat, clusterId, floor, alone, boot, false);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
@@ -103,8 +85,7 @@ public interface LeaseCalls {
                     state.ticket(),
                     alone,
                     boot,
-                    state.grantsPeer() && !state.takingBack(),
-                    state.holdingSince());
+                    state.phase().mirrors() && !state.takingBack());
         }
     }
 
@@ -114,10 +95,8 @@ public interface LeaseCalls {
      * @param boot new each time that the witness has forgotten the link
      * @param heard the clusters that have introduced themselves since then
      * @param aloneAt the highest ticket under which a writer said that it grants its own leases
-     * @param quietMs for at least this long it has granted nothing to the caller's peer
+     * @param quietMs for at least this long it has granted nothing to the caller's peer; 0 from release 0.1.0
      * @param leftMs until the last lease that it gave that peer has run out; null before release 0.3.0
-     * @param unbrokenSince for the latest generations, the first term from which no writer was heard to be degraded; null
-     *     before release 0.4.0
      */
     record Standing(
             UUID boot,
@@ -125,10 +104,7 @@ public interface LeaseCalls {
             Set<String> heard,
             Ticket aloneAt,
             long quietMs,
-            @Nullable Long leftMs,
-            @Nullable Map<Integer, Integer> unbrokenSince) {
-        public static final int UNKNOWN_TERM = Integer.MAX_VALUE;
-
+            @Nullable Long leftMs) {
         public long left() {
             return LeaseRules.left(quietMs, leftMs);
         }

@@ -1,11 +1,9 @@
 package io.twinlog.core.lease;
 
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.LeaseCalls.AskStandby;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
@@ -16,19 +14,15 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Ticket;
-import io.twinlog.core.link.ZeroLoss;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -45,18 +39,11 @@ public final class LeaseKeeper {
     /** A lone writer asks its controller this often in any case, so that a rolling restart keeps {@link OwnGrants}. */
     private static final int TICKS_A_REMINDER = 2;
 
-    /**
-     * @param version of the link when it was asked for
-     * @param held what the grantor was told that this broker holds
-     */
-    private record Lease(int generation, long untilNanos, long version, ZeroLoss held) {
+    private record Lease(int generation, long untilNanos) {
         Lease later(Lease other) {
-            if (generation != other.generation) {
-                return generation > other.generation ? this : other;
-            }
-            Lease newer = version > other.version ? this : other;
-            long until = untilNanos - other.untilNanos > 0 ? untilNanos : other.untilNanos;
-            return new Lease(generation, until, newer.version, newer.held);
+            boolean mine =
+                    generation != other.generation ? generation > other.generation : untilNanos - other.untilNanos > 0;
+            return mine ? this : other;
         }
     }
 
@@ -70,7 +57,6 @@ public final class LeaseKeeper {
     private final Map<UUID, LeaseCalls.Alone> alone = new ConcurrentHashMap<>();
     private final Map<UUID, Long> askedAtVersion = new HashMap<>();
     private final Map<UUID, Long> promotingSinceNanos = new HashMap<>();
-    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private long ticks;
 
     public LeaseKeeper(Network network, Loop loop, LocalCluster cluster) {
@@ -93,35 +79,6 @@ public final class LeaseKeeper {
                 : Duration.ZERO;
     }
 
-    /**
-     * What this broker must hold back until the standby has it. The lease decides and not the metadata, since a grantor
-     * must know of each change first. Without one, it cannot tell what it was last bound to. For any thread.
-     */
-    public ZeroLoss held(Link link) {
-        Lease lease = leases.get(link.spec().id());
-        if (lease != null && lease.generation() == link.generation()) {
-            return lease.held();
-        }
-        Protection protection = link.state().protection();
-        return protection.stage() == Protection.Stage.HOLDING
-                ? link.spec().zeroLoss()
-                : protection.equals(Protection.NONE) ? ZeroLoss.NONE : ZeroLoss.ALL;
-    }
-
-    /** Calls back, on any thread, when {@link #held} may have changed. */
-    public void onChange(Runnable listener) {
-        listeners.add(listener);
-    }
-
-    /** Fails at once if it must be asked again. */
-    public Done confirm(LeaseCalls.ConfirmLease call) {
-        Lease lease = leases.get(call.link().id());
-        if (lease == null || lease.version() < call.link().version()) {
-            throw new NoAnswer("it has no new lease yet");
-        }
-        return Done.DONE;
-    }
-
     public void start() {
         loop.execute(this::tick);
     }
@@ -142,7 +99,8 @@ public final class LeaseKeeper {
     /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
     public CompletableFuture<Grant> grant(AskStandby ask) {
         return network.call(Address.CONTROLLER, new Store.ReadLinks(true, ask, null), ASK_TIMEOUT)
-                .thenApply(read -> new Grant(shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask))));
+                .thenApply(read ->
+                        new Grant(shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask.ticket()))));
     }
 
     private void tick() {
@@ -173,30 +131,21 @@ public final class LeaseKeeper {
         Ticket ticket = link.state().ticket();
         askedAtVersion.put(spec.id(), link.state().version());
         long leaseMs = spec.failover().leaseMs();
-        Integer holdingSince = link.state().holdingSince();
-        Lease asked = new Lease(
-                ticket.generation(),
-                loop.nanos() + leaseMs * 1_000_000,
-                link.state().version(),
-                holdingSince == null ? ZeroLoss.NONE : spec.zeroLoss());
+        Lease asked = new Lease(ticket.generation(), loop.nanos() + leaseMs * 1_000_000);
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
-                Lease before = leases.get(spec.id());
                 leases.merge(spec.id(), asked, Lease::later);
-                if (before == null || before.version() < asked.version()) {
-                    listeners.forEach(Runnable::run);
-                }
             }
         };
         boolean needed = !witnessGranted.remove(spec.id());
         if (needed) {
-            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs, holdingSince), ASK_TIMEOUT)
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs), ASK_TIMEOUT)
                     .thenAccept(keep);
         }
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
             askOwnController(spec.id(), ticket).thenAccept(keep);
         }
-        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holdingSince);
+        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs);
         network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAccept(keep.andThen(grant -> {
             if (grant.granted()) {
                 witnessGranted.add(spec.id());

@@ -4,7 +4,6 @@ import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ public final class LeaseRules {
 
     /** A new writer's brokers get their first lease during the promotion, so that it opens without a gap. */
     static boolean wantsLease(LinkState state) {
-        return (state.inOffice() && !state.offered()) || state.phase() == Phase.PROMOTING;
+        return state.inOffice() || state.phase() == Phase.PROMOTING;
     }
 
     /** Whether a cluster in this state grants to its own brokers. The state must come from a linearizable read. */
@@ -54,22 +53,9 @@ public final class LeaseRules {
         return wantsLease(own) && own.arming().grantsItself() && isCurrent(own, ticket);
     }
 
-    /**
-     * Whether a cluster in this state grants to the other's brokers. The state must come from a linearizable read. Its
-     * record of a degraded lease is that it has stopped calling itself level.
-     */
-    static boolean standbyGrants(LinkState standby, LeaseCalls.AskStandby ask) {
-        Protection own = standby.protection();
-        return standby.grantsPeer()
-                && isCurrent(standby, ask.ticket())
-                && (standby.offered()
-                        || own.stage() == Protection.Stage.DEGRADED
-                        || unbrokenSince(ask.ticket(), ask.holdingSince()) <= own.sinceTerm());
-    }
-
-    /** The first term from which a writer that shows this may have held every answer. */
-    public static int unbrokenSince(Ticket ticket, @Nullable Integer holdingSince) {
-        return holdingSince != null ? holdingSince : ticket.term() + 1;
+    /** Whether a cluster in this state grants to the other's brokers. The state must come from a linearizable read. */
+    static boolean standbyGrants(LinkState standby, Ticket ticket) {
+        return standby.phase().mirrors() && isCurrent(standby, ticket);
     }
 
     private static boolean isCurrent(LinkState state, Ticket ticket) {

@@ -10,11 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The witness's whole logic. It keeps nothing on disk, because a disk could be old: it seals at once, and grants to a
@@ -40,20 +38,12 @@ public final class WitnessLedger {
         /** For each of those, the latest generation whose standby it was. */
         final Map<String, Integer> mirrored = new HashMap<>();
 
-        final TreeMap<Integer, Integer> unbrokenSince = new TreeMap<>();
-
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
 
         Entry(UUID boot, long bootNanos) {
             this.boot = boot;
             this.bootNanos = bootNanos;
-        }
-
-        /** A failover asks about the old generation while the new one takes its first leases. */
-        void heardWriter(Ticket ticket, @Nullable Integer holdingSince) {
-            unbrokenSince.merge(ticket.generation(), LeaseRules.unbrokenSince(ticket, holdingSince), Math::max);
-            unbrokenSince.headMap(unbrokenSince.lastKey() - 1).clear();
         }
     }
 
@@ -75,7 +65,6 @@ public final class WitnessLedger {
             return new Grant(false);
         }
         last.granted(now, ask.leaseMs());
-        seat.heardWriter(ask.ticket(), ask.holdingSince());
         return new Grant(true);
     }
 
@@ -101,17 +90,11 @@ public final class WitnessLedger {
         }
         Entry seat = seats.computeIfAbsent(told.seat(), unknown -> new Entry(randomIds.get(), now));
         seat.floor = seat.floor.max(told.floor());
-        if (!told.mirrors()) {
-            seat.heardWriter(told.floor(), told.holdingSince());
-        }
         if (told.alone()) {
             seat.aloneAt = seat.aloneAt.max(told.floor());
         }
         if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK) {
-            if (seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos)) == null) {
-                // It no longer says how it wrote the generation before, and a late copy of an older call must not.
-                seat.heardWriter(new Ticket(told.floor().generation() - 1, 0), Standing.UNKNOWN_TERM);
-            }
+            seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos));
         }
         if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
             seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
@@ -126,7 +109,6 @@ public final class WitnessLedger {
                 Set.copyOf(seat.heard.keySet()),
                 seat.aloneAt,
                 last.quietMs(now),
-                last.leftMs(now),
-                Map.copyOf(seat.unbrokenSince));
+                last.leftMs(now));
     }
 }

@@ -74,10 +74,6 @@ public record LinkSpec(
                 policy);
     }
 
-    public ZeroLoss zeroLoss() {
-        return failover.zeroLoss();
-    }
-
     public boolean coversTopic(String topic) {
         return !Internal.isInternal(topic) && topics.matches(topic);
     }

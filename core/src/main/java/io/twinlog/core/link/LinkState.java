@@ -1,7 +1,6 @@
 package io.twinlog.core.link;
 
 import io.twinlog.core.report.FlipReport;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,24 +21,7 @@ public record LinkState(
         Arming arming,
         Agreement agreement,
         @Nullable Order order,
-        @Nullable Change change,
-        Protection protection) {
-    public LinkState {
-        protection = Objects.requireNonNullElse(protection, Protection.NONE);
-    }
-
-    public LinkState(
-            long version,
-            Phase phase,
-            int generation,
-            int term,
-            Arming arming,
-            Agreement agreement,
-            @Nullable Order order,
-            @Nullable Change change) {
-        this(version, phase, generation, term, arming, agreement, order, change, Protection.NONE);
-    }
-
+        @Nullable Change change) {
     /** A link at rest. */
     public LinkState(long version, Phase phase, int generation) {
         this(version, phase, generation, 0, Arming.ARMED, new Agreement(0, 0, ""), null, null);
@@ -50,24 +32,9 @@ public record LinkState(
         return phase.writerSide() ? generation : generation + 1;
     }
 
-    /** The ticket that leases must now show. Once a promotion is ordered or offered, the old generation's are sealed. */
+    /** The ticket that leases must now show. Once a promotion is ordered, the old generation's are sealed. */
     public Ticket ticket() {
-        return phase == Phase.PROMOTING || takingBack() || offered()
-                ? new Ticket(generation + 1, 0)
-                : new Ticket(generation, term);
-    }
-
-    /**
-     * Whether this fenced writer has offered the link to the standby. It still serves the mirror, but never writes its
-     * generation again, and grants the next one's leases.
-     */
-    public boolean offered() {
-        return phase == Phase.FENCED && order != null && order.offered();
-    }
-
-    /** Whether the other cluster may take the leases of {@link #ticket} from this one. */
-    public boolean grantsPeer() {
-        return phase.mirrors() || offered();
+        return phase == Phase.PROMOTING || takingBack() ? new Ticket(generation + 1, 0) : new Ticket(generation, term);
     }
 
     /** Whether this cluster is cutting copies that leave the link. Its recovery point stands still meanwhile. */
@@ -83,13 +50,6 @@ public record LinkState(
     /** Whether this cluster was ordered to fail over while it was not following, and first ends its own generation. */
     public boolean takingBack() {
         return justHandedOver() && order != null && order.kind() == FlipReport.Kind.FAILOVER;
-    }
-
-    /** The term since which leases under {@link #ticket} bind brokers to hold answers; null if they do not. */
-    public @Nullable Integer holdingSince() {
-        boolean holds =
-                protection.stage() == Protection.Stage.RETURNING || protection.stage() == Protection.Stage.HOLDING;
-        return holds ? protection.sinceTerm() : null;
     }
 
     public boolean promotable() {

@@ -13,7 +13,6 @@ import java.util.UUID;
  * @param phaseMs the phases that the old writer timed before it handed over
  * @param keepsTransactions whether open transactions cross as they are; otherwise the cut aborts them
  * @param fencedTerm in a handover, the term that the standby had when it held the final point; 0 before release 0.3.0
- * @param offered whether the writer has handed over without waiting for the standby to hold the final point
  */
 public record Order(
         UUID id,
@@ -23,8 +22,7 @@ public record Order(
         long timeoutMs,
         Map<String, Long> phaseMs,
         boolean keepsTransactions,
-        int fencedTerm,
-        boolean offered) {
+        int fencedTerm) {
     public Order(
             UUID id,
             FlipReport.Kind kind,
@@ -32,20 +30,20 @@ public record Order(
             boolean vouched,
             long timeoutMs,
             Map<String, Long> phaseMs) {
-        this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false, 0, false);
+        this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false, 0);
     }
 
     public Order keepingTransactions(boolean keeps) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keeps, fencedTerm, offered);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keeps, fencedTerm);
     }
 
     public Order withPhases(Map<String, Long> timed) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions, fencedTerm, offered);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions, fencedTerm);
     }
 
     /** The failover that undoes this switchover. */
     public Order takenBackBy(String whom) {
-        return new Order(id, FlipReport.Kind.FAILOVER, whom, false, 0, Map.of(), keepsTransactions, 0, false);
+        return new Order(id, FlipReport.Kind.FAILOVER, whom, false, 0, Map.of(), keepsTransactions, 0);
     }
 
     /** Whether this takes back a handover that nobody wrote under, and so drops and aborts nothing. */
@@ -54,10 +52,6 @@ public record Order(
     }
 
     public Order fencedAt(int term) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term, offered);
-    }
-
-    public Order offeredAt(int term) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term, true);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term);
     }
 }

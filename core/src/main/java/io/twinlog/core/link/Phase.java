@@ -6,7 +6,7 @@ public enum Phase {
     WRITING,
     /** A switchover has begun: writes go on, but no new transaction starts. */
     DRAINING,
-    /** Refuses writes for a switchover, and may still reopen unless it has offered the link. */
+    /** Refuses writes for a switchover, and may still reopen. */
     FENCED,
     /** An old writer that has heard of a later generation, and waits for the operator's rejoin. */
     DEPOSED,

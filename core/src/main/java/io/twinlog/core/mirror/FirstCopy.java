@@ -82,6 +82,6 @@ public final class FirstCopy {
                         PROBLEM,
                         true,
                         text,
-                        "Wait, or raise 'twinlog link alter --throttle'; to switch the rest over now, run 'twinlog switchover --leave-first-copies'."));
+                        "Wait, or raise 'twinlog link alter --throttle'; to switch the rest over now, take its topics out with --exclude-topics."));
     }
 }

@@ -1,41 +1,54 @@
 package io.twinlog.core.mirror;
 
-import java.util.concurrent.TimeUnit;
-
 /**
- * How long the writer gathers records between two answers to a feed. An answer costs both clusters work for each
- * partition in it, so the pause grows with the traffic. Whatever that is, there are under 400 answers a second.
+ * How often a feed asks, and how many of its requests are under way. An answer costs both clusters work for each
+ * partition in it, so heavy traffic is gathered for a whole interval. Light traffic would gain little by waiting.
  */
 public final class Pace {
     /** So many bytes take about as long as one more partition. */
     private static final int BYTES_A_PARTITION = 32 << 10;
 
-    /** The pause for each partition that is sent in a second. */
-    private static final long PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(10);
+    /** And so do this many partitions of the session that have nothing. */
+    private static final int WALKED_A_PARTITION = 32;
 
-    private static final double MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int LIGHT = 12;
+    private static final int MODERATE = 32;
+    private static final double SMOOTHING = 0.1;
+    private static final int MOST_IN_FLIGHT = 32;
+    private static final int MOST_IN_FLIGHT_FOR_BACKLOG = 8;
 
-    private double partitionsASecond;
-    private long answeredNanos;
+    private final long intervalNanos;
+    private double load = MODERATE + 1;
     private boolean backlog;
 
-    public Pace(long nowNanos) {
-        answeredNanos = nowNanos;
+    public Pace(long intervalNanos) {
+        this.intervalNanos = intervalNanos;
     }
 
-    /** @param leftBehind whether the answer had no room for all that there is */
-    public void answered(int partitions, int bytes, boolean leftBehind, long nowNanos) {
+    /** @param leftBehind whether the answer had no room for all that the source has */
+    public void answered(int session, int partitions, int bytes, boolean leftBehind) {
         backlog = leftBehind;
-        if (partitions > 0) {
-            double work = partitions + (double) bytes / BYTES_A_PARTITION;
-            partitionsASecond = partitionsASecond * Math.exp((answeredNanos - nowNanos) / MEMORY_NANOS)
-                    + work * TimeUnit.SECONDS.toNanos(1) / MEMORY_NANOS;
-            answeredNanos = nowNanos;
-        }
+        load += SMOOTHING
+                * (partitions + (double) bytes / BYTES_A_PARTITION + (double) session / WALKED_A_PARTITION - load);
     }
 
-    /** When the next records may go. */
-    public long dueNanos(long longestPauseNanos) {
-        return answeredNanos + (backlog ? 0 : Math.min(longestPauseNanos, (long) (partitionsASecond * PAUSE_NANOS)));
+    /** The requests in one interval, which share its bytes. */
+    public int requests() {
+        return backlog || load > MODERATE ? 1 : load > LIGHT ? 2 : 4;
+    }
+
+    /** All feeds keep one beat, so that their answers come together and followers fetch them at once. */
+    public long dueAfter(long sentNanos) {
+        return backlog ? sentNanos : (Math.floorDiv(sentNanos, beatNanos()) + 1) * beatNanos();
+    }
+
+    /** As many as fill the round trip. */
+    public int inFlight(long roundTripNanos) {
+        long filling = 1 + (roundTripNanos + beatNanos() / 2) / beatNanos();
+        return (int) Math.min(filling, backlog ? MOST_IN_FLIGHT_FOR_BACKLOG : MOST_IN_FLIGHT);
+    }
+
+    private long beatNanos() {
+        return intervalNanos / requests();
     }
 }

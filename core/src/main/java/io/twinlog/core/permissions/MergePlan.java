@@ -5,7 +5,6 @@ import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessScope;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,19 +61,17 @@ public final class MergePlan {
         return Merge.of(ours, theirs, mirrored.get(0) ? Merge.Standing.STANDBY : writing, ledgered);
     }
 
-    /** The grants and users that the writer has never had, or lost before it was linked, by fingerprint. */
-    public Map<String, String> onlyOnStandby(Map<String, Permission> local, Map<String, Permission> peer) {
-        Map<String, String> found = new HashMap<>();
-        local.forEach((fingerprint, ours) -> {
-            if (!peer.containsKey(fingerprint)
-                    && ours.stamp().changed().isEmpty()
-                    && ours.with(null, Stamp.NONE).restricts()
-                    && ours.exists()
-                    && Set.copyOf(mirrored(ours)).equals(Set.of(true))) {
-                found.put(fingerprint, ours.toString());
-            }
-        });
-        return found;
+    /** The grants and users that the writer has never had, or lost before it was linked. */
+    public List<String> onlyOnStandby(Map<String, Permission> local, Map<String, Permission> peer) {
+        return local.entrySet().stream()
+                .filter(ours -> !peer.containsKey(ours.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(ours -> ours.stamp().changed().isEmpty()
+                        && ours.with(null, Stamp.NONE).restricts()
+                        && ours.exists())
+                .filter(ours -> Set.copyOf(mirrored(ours)).equals(Set.of(true)))
+                .map(Permission::toString)
+                .toList();
     }
 
     /** For each link that covers it, whether this cluster takes it from the other. */

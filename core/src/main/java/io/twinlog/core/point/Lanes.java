@@ -23,10 +23,6 @@ public final class Lanes {
         return ordinal == Shadow.OFFSETS.ordinal() || ordinal == Shadow.TRANSACTIONS.ordinal();
     }
 
-    static long producerOf(PartitionId lane) {
-        return lane.topic().getLeastSignificantBits();
-    }
-
     static PartitionId logOf(PartitionId lane) {
         Shadow shadow = Shadow.values()[(int) (FIRST_TAG - lane.topic().getMostSignificantBits())];
         return new PartitionId(shadow.pointId(), lane.index());

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -228,20 +227,6 @@ final class PendingPoints {
         return Stream.concat(lateLogs, all().stream().filter(bundle -> !overdueOnly || isOverdue(bundle)))
                 .flatMap(bundle -> Stream.concat(bundle.missing.stream(), bundle.missingInputs.keySet().stream()))
                 .collect(Collectors.toSet());
-    }
-
-    Set<PartitionId> missingFromWhole() {
-        return all().stream()
-                .filter(bundle -> bundle.whole)
-                .flatMap(bundle -> bundle.missing.stream())
-                .collect(Collectors.toSet());
-    }
-
-    void leaveOutOfWhole(Set<UUID> topics) {
-        Set<PartitionId> partitions = missingFromWhole().stream()
-                .filter(partition -> topics.contains(partition.topic()))
-                .collect(Collectors.toSet());
-        all().stream().filter(bundle -> bundle.whole).forEach(bundle -> bundle.forget(partitions));
     }
 
     /** Where commits have been stuck on the writer for a while, or its leaders have given no mark. */

@@ -1,7 +1,6 @@
 package io.twinlog.core.point;
 
 import io.twinlog.core.call.Call;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -126,9 +125,6 @@ public interface PointCalls {
     record ReadStretches(String link, List<Led> partitions) implements Call<Stretches> {}
 
     record Stretches(List<Stretch> stretches) {}
-
-    /** To the standby's driver, from a leader whose copy of a transaction log has grown, on a link with zero loss. */
-    record HurryPoint(String link) implements Call<Done> {}
 
     /** To a leader on the standby: returns once all these are replicated, or after a short wait. */
     record AwaitMarks(String link, List<Target> targets) implements Call<Reached> {}

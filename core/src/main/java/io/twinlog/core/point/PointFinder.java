@@ -39,12 +39,6 @@ final class PointFinder {
     /** While one partition lags, each pass reads again all that waits for it. Passes then grow rarer. */
     private static final Duration PAUSE_PER_ENTRY = Duration.ofNanos(50_000);
 
-    /** The least time between passes while a producer may be waiting for one. Each may store a piece. */
-    private static final Duration HURRIED_INTERVAL = Duration.ofMillis(5);
-
-    /** For so long after a commit has arrived, its markers are looked for at that pace. */
-    private static final Duration MARKERS_LATE = Duration.ofMillis(100);
-
     private final Standby standby;
     private final PointAge pointAge;
     private final Clearances clearances = new Clearances();
@@ -61,12 +55,6 @@ final class PointFinder {
     private long slicedAtNanos;
     private int slice;
     private Duration interval = PointFollower.INTERVAL;
-    private Duration leastInterval = HURRIED_INTERVAL;
-    private long startedAtNanos;
-    private @Nullable Long hurriedAtNanos;
-    private boolean passing;
-    /** Counts the passes that were scheduled, of which only the latest is made. */
-    private long scheduled;
 
     PointFinder(Standby standby, PointAge pointAge) {
         this.pointAge = pointAge;
@@ -119,44 +107,19 @@ final class PointFinder {
         if (link == null) {
             return;
         }
-        startedAtNanos = standby.loop().nanos();
-        passing = true;
+        long start = standby.loop().nanos();
         CompletableFuture<?> done = CompletableFuture.completedFuture(link).thenCompose(this::pass);
         done.whenCompleteAsync(
                 (any, failure) -> {
                     lastError = failure == null ? null : "the point cannot be stored: " + Futures.message(failure);
-                    passing = false;
-                    schedule(failure == null && isHurried() ? leastInterval : interval);
+                    standby.loop().schedule(interval.minusNanos(standby.loop().nanos() - start), this::run);
                 },
                 standby.loop());
     }
 
-    /** A commit of a zero-loss link may have arrived. */
-    void hurry() {
-        hurriedAtNanos = standby.loop().nanos();
-        if (!passing) {
-            schedule(leastInterval);
-        }
-    }
-
-    private boolean isHurried() {
-        return hurriedAtNanos != null
-                && (hurriedAtNanos - startedAtNanos > 0
-                        || (!leftOutSince.isEmpty() && startedAtNanos - hurriedAtNanos < MARKERS_LATE.toNanos()));
-    }
-
-    private void schedule(Duration afterStart) {
-        long turn = ++scheduled;
-        standby.loop().schedule(afterStart.minusNanos(standby.loop().nanos() - startedAtNanos), () -> {
-            if (turn == scheduled) {
-                run();
-            }
-        });
-    }
-
     private CompletableFuture<Void> pass(Link link) {
         StoredPoint point = standby.stored();
-        if (point.generation() != link.generation() || link.spec().paused()) {
+        if (point.generation() != link.generation() || link.spec().paused() || !standby.isUpToDate()) {
             return CompletableFuture.completedFuture(null);
         }
         clearances.update(point);
@@ -323,9 +286,8 @@ final class PointFinder {
             measureKnot(selection, !asking.isEmpty());
             noteUnreadable(selection);
             boolean keepsAny = selection.keepsAny();
-            leastInterval = Collections.max(List.of(HURRIED_INTERVAL, PAUSE_PER_ENTRY.multipliedBy(entries)));
             interval = keepsAny || !leftOutSince.isEmpty()
-                    ? Collections.max(List.of(BUSY_INTERVAL, leastInterval))
+                    ? Collections.max(List.of(BUSY_INTERVAL, PAUSE_PER_ENTRY.multipliedBy(entries)))
                     : PointFollower.INTERVAL;
             marks.entrySet().removeIf(each -> !moves(each, keepsAny));
             behind.keySet().removeIf(lane -> !marks.containsKey(Lanes.logOf(lane)));

@@ -1,11 +1,9 @@
 package io.twinlog.core.point;
 
 import io.twinlog.core.Futures;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
@@ -21,7 +19,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,9 +50,6 @@ public final class PointFollower {
     private static final Duration FIRST_POINT_RETRY = Duration.ofMillis(50);
     private static final Duration ADOPTION_LIMIT = Duration.ofSeconds(3);
 
-    /** How long a new standby waits for all of its first copies, before it protects the topics that are whole. */
-    private static final Duration FIRST_COPIES = Duration.ofSeconds(20);
-
     /**
      * @param age of the oldest commit that a failover would not keep, at most; null if that is not known
      * @param restAge the same, leaving out the partitions that are held back
@@ -82,11 +76,10 @@ public final class PointFollower {
     /** Whether the standby was whole before, and rejoins only because the link's topics have changed. */
     private final boolean widened;
 
-    private final long startedNanos;
-    private final Set<UUID> leftOut = new HashSet<>();
-
     private PointKeeper keeper;
     private boolean hasBase;
+    /** Whether the writer's rounds say what the finder needs. */
+    private boolean writerClears = true;
 
     private long refreshedAtNanos;
     private long sweptAtNanos;
@@ -101,7 +94,6 @@ public final class PointFollower {
         boolean resume = standby.stored().generation() == generation;
         Link link = standby.link();
         this.widened = resume && link != null && link.state().order() == null;
-        this.startedNanos = now;
         this.pointAge = new PointAge(standby);
         this.finder = new PointFinder(standby, pointAge);
         this.schedule = new RoundSchedule(standby, finder, pointAge);
@@ -120,11 +112,6 @@ public final class PointFollower {
         finder.run();
     }
 
-    /** Makes a pass as soon as it can, since a producer may be waiting for it. */
-    public void hurry() {
-        finder.hurry();
-    }
-
     /** Takes in where a beat found the writer's transaction logs; null if it did not. Without beats, rounds tell the age. */
     public void measure(long askedAtNanos, PointCalls.@Nullable LogEnds ends) {
         pointAge.add(askedAtNanos, ends);
@@ -141,35 +128,11 @@ public final class PointFollower {
     public CompletableFuture<Done> firstPoint() {
         return firstPoint.thenApply(stored -> {
             Set<PartitionId> unmarked = unmarked();
-            unmarked.removeIf(partition -> leftOut.contains(partition.topic()));
             if (!unmarked.isEmpty() && !widened) {
                 throw new NoAnswer(describe(unmarked) + " must catch up to join the recovery point");
             }
             return stored;
         });
-    }
-
-    /** The topics for which a new standby's first point has waited long, while another is whole. An old writer has none. */
-    public Set<UUID> firstCopies() {
-        Link link = standby.link();
-        Set<PartitionId> missing = keeper.pending().missingFromWhole();
-        Set<UUID> topics = missing.stream().map(PartitionId::topic).collect(Collectors.toSet());
-        boolean overdue = link != null
-                && link.state().order() == null
-                && !firstPoint.isDone()
-                && standby.loop().nanos() - startedNanos > FIRST_COPIES.toNanos()
-                && missing.stream().noneMatch(Layout::isLog)
-                && standby.layout().all().stream()
-                        .anyMatch(partition -> !Layout.isLog(partition) && !topics.contains(partition.topic()));
-        return overdue ? topics : Set.of();
-    }
-
-    /** They join the point later. They must have no transactions, whose parts in other topics the point would keep. */
-    public void goOnWithout(Set<UUID> topics) {
-        if (!firstPoint.isDone()) {
-            leftOut.addAll(topics);
-            keeper.leaveOut(topics);
-        }
     }
 
     /** Completes once the standby has replicated up to a switchover's final point, and stored it. */
@@ -254,8 +217,9 @@ public final class PointFollower {
         }
         long now = standby.loop().nanos();
         freshness();
+        boolean finding = writerClears && standby.isUpToDate();
         boolean refresh = hasBase && now - refreshedAtNanos >= REFRESH.toNanos();
-        Cause need = finder.clearances().isEmpty() ? Cause.START : schedule.need();
+        Cause need = !finding ? Cause.OLD_NODE : finder.clearances().isEmpty() ? Cause.START : schedule.need();
         if (link.spec().paused() || schedule.isResting() || need == null) {
             lastError = need == null ? null : lastError;
             standby.loop().schedule(LOOK_AGAIN, this::ask);
@@ -263,13 +227,12 @@ public final class PointFollower {
         }
         cause = need;
         rebase(link);
-        TakePoint call = request(link, refresh);
+        TakePoint call = request(link, finding, refresh);
         standby.network()
                 .call(
                         Address.peer(link.spec()),
                         call,
                         between(LEAST_ROUND_LIMIT, lastRound.multipliedBy(2), MOST_ROUND_LIMIT))
-                .thenApply(PointFollower::checkUsable)
                 .whenCompleteAsync(
                         (delta, failure) -> {
                             lastError = failure == null ? null : Futures.message(failure);
@@ -287,17 +250,10 @@ public final class PointFollower {
                         standby.loop());
     }
 
-    private static PointDelta checkUsable(PointDelta delta) {
-        if (delta.epochs() == null && !delta.provesNothing()) {
-            throw new Refusal("The writer has a node of release 0.1.0. " + ProtocolVersion.UPGRADE_FIRST);
-        }
-        return delta;
-    }
-
-    private TakePoint request(Link link, boolean refresh) {
+    private TakePoint request(Link link, boolean finding, boolean refresh) {
         Set<PartitionId> also = refresh ? stale() : new HashSet<>();
-        boolean sweep = false;
-        if (firstPoint.isDone()) {
+        boolean sweep = !finding && standby.loop().nanos() - sweptAtNanos >= SWEEP.toNanos();
+        if (finding && firstPoint.isDone()) {
             Set<PartitionId> unread = refresh ? finder.unreadable() : finder.barred();
             // A new coordinator voids every clearance. Only partitions that are named can be found to be gone.
             sweep = refresh
@@ -337,6 +293,7 @@ public final class PointFollower {
         standby.loop().schedule(INTERVAL.minusNanos(standby.loop().nanos() - askedAtNanos), this::ask);
         if (!delta.provesNothing()) {
             stagesMs = Objects.requireNonNullElse(delta.stagesMs(), Map.of());
+            writerClears = delta.epochs() != null;
         }
         hasBase = true;
         finder.clearances().add(delta);

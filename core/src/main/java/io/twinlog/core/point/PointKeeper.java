@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -84,11 +83,6 @@ final class PointKeeper {
         retry = FIRST_RETRY;
         advance();
         watch();
-    }
-
-    void leaveOut(Set<UUID> topics) {
-        pending.leaveOutOfWhole(topics);
-        advance();
     }
 
     PendingPoints pending() {

@@ -63,6 +63,9 @@ public final class Round {
 
         Layout layout();
 
+        /** Whether every coordinator holds each commit of offsets, whichever link it is of. */
+        boolean isUpToDate();
+
         /** A layout that reflects all that the controller had decided when this was called. */
         CompletableFuture<Layout> confirmedLayout();
     }
@@ -248,7 +251,12 @@ public final class Round {
         Set<PartitionId> gone = asked.stream()
                 .filter(partition -> now.leader(partition) == null)
                 .collect(Collectors.toSet());
-        return found.delta(now, gone, TimeUnit.NANOSECONDS.toMillis(heldNanos), stages.millis(), epochs());
+        return found.delta(
+                now,
+                gone,
+                TimeUnit.NANOSECONDS.toMillis(heldNanos),
+                stages.millis(),
+                writer.isUpToDate() ? epochs() : null);
     }
 
     /** As they were before any coordinator was asked. */

@@ -98,17 +98,6 @@ public final class StoredPoint {
         return mark;
     }
 
-    /** By producer ID, the lanes of a coordinator's log that its mark does not hold for. */
-    public Map<Long, Mark> producersBehind(PartitionId log) {
-        Map<Long, Mark> producers = new HashMap<>();
-        contents.behind().forEach((lane, mark) -> {
-            if (Lanes.logOf(lane).equals(log)) {
-                producers.put(Lanes.producerOf(lane), mark);
-            }
-        });
-        return producers;
-    }
-
     synchronized LaneMarks laneMarks(Collection<PartitionId> logs) {
         Map<PartitionId, Mark> marks = new HashMap<>();
         logs.forEach(log -> marks.put(log, contents.marks().getOrDefault(log, Mark.START)));

@@ -42,7 +42,7 @@ public enum Route {
         }
         return switch (phase) {
             case WRITING, DRAINING -> lease == Lease.LOST ? AWAY : WAITING;
-            case FENCED -> !local.offered() ? PAUSED : justFenced ? PEER_OPENING : WAITING;
+            case FENCED -> PAUSED;
             case DEPOSED -> AWAY;
             case REJOINING -> justFenced ? PEER_OPENING : WAITING;
             case FOLLOWING -> WAITING;

@@ -1,35 +1,26 @@
 package io.twinlog.core.readiness;
 
 import io.twinlog.core.report.Problem;
-import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * What decides whether one broker accepts a client's login and requests. It holds no password.
+ * What decides whether one broker accepts a client's login and requests. It holds no secret.
  *
  * @param features the cluster's levels
  * @param settings those that have a {@link SettingRule} and hold for the whole broker
  * @param listeners those of each listener that clients may use
  * @param following the listeners that follow the link
- * @param passwords by listener and PLAIN user, a slow salted hash; empty on a line without TLS, or before release 0.4.0
  */
 public record Terms(
         Map<String, Integer> features,
         Map<String, String> settings,
         Map<String, Map<String, String>> listeners,
-        List<String> following,
-        Map<String, Map<String, String>> passwords) {
-    public Terms {
-        passwords = Objects.requireNonNullElse(passwords, Map.of());
-    }
-
+        List<String> following) {
     /** No client can tell their levels. */
     private static final Set<String> INTERNAL_FEATURES =
             Set.of("metadata.version", "kraft.version", "eligible.leader.replicas.version", "twinlog.version");
@@ -67,29 +58,8 @@ public record Terms(
                             "On the listener " + counterpart + ", " + difference
                                     + ", so the writer's clients may be locked out.",
                             "Give that listener of the standby's brokers the writer's value.")));
-            otherPasswords(writer, name).ifPresent(problems::add);
         });
         return problems;
-    }
-
-    /** A user that the standby lacks is a difference of the listener's settings. */
-    private Optional<Problem> otherPasswords(Terms writer, String listener) {
-        String counterpart = counterpart(writer, listener);
-        Map<String, String> ours = passwords.getOrDefault(counterpart, Map.of());
-        List<String> users = writer.passwords.getOrDefault(listener, Map.of()).entrySet().stream()
-                .filter(user ->
-                        !ours.getOrDefault(user.getKey(), user.getValue()).equals(user.getValue()))
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
-        return users.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Problem(
-                        "listener-differs",
-                        true,
-                        "On the listener " + counterpart + ", the standby has another PLAIN password for "
-                                + Names.some(users) + ", so they would be locked out.",
-                        "Give that listener of the standby's brokers the writer's passwords."));
     }
 
     /** The clusters may name their following listeners differently. */

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param gaps in a failover, what the old writer had deleted before it was copied; null if that is not known
  * @param lostCommits in a rejoin, the transactional IDs that the new writer told that a lost transaction had committed
  * @param lossWindow of a failover; null in other reports, and in those of release 0.2
- * @param lossless whether the zero-loss topics, or in a switchover all topics, kept all that was acknowledged or read; null
- *     in a rejoin, and before release 0.4.0
- * @param doubt why a failover is not lossless
  */
 public record FlipReport(
         String link,
@@ -36,9 +33,7 @@ public record FlipReport(
         Map<String, Long> phaseMs,
         @Nullable List<Suffix> gaps,
         List<String> lostCommits,
-        @Nullable LossWindow lossWindow,
-        @Nullable Boolean lossless,
-        @Nullable String doubt) {
+        @Nullable LossWindow lossWindow) {
 
     public FlipReport {
         lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
@@ -60,31 +55,7 @@ public record FlipReport(
                 timed,
                 gaps,
                 lostCommits,
-                window,
-                lossless,
-                doubt);
-    }
-
-    /** @param reason why a failover is not lossless; null if it is */
-    public FlipReport judged(@Nullable String reason) {
-        return new FlipReport(
-                link,
-                kind,
-                generation,
-                dryRun,
-                orderedBy,
-                vouched,
-                partitions,
-                suffixes,
-                abortedTransactions,
-                pending,
-                rewoundGroups,
-                phaseMs,
-                gaps,
-                lostCommits,
-                lossWindow,
-                reason == null,
-                reason);
+                window);
     }
 
     /**

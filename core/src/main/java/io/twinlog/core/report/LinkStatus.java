@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param takesWrites whether this cluster does, which needs a lease; null from release 0.2
  * @param lossMs a failover now would lose at most this span of acknowledged writes
  * @param releases the release of Twinlog by node, such as "broker 101", "peer broker 201" or "witness"
- * @param protection {@link #ZERO_LOSS}, {@link #DEGRADED} or {@link #ASYNCHRONOUS}
  * @param lags every partition, the worst first
  * @param figures further measures by name, such as recovery_point_age_ms and records_at_risk
  */
@@ -36,15 +35,9 @@ public record LinkStatus(
         Map<String, Long> figures,
         List<SyncHealth> syncs,
         List<Problem> problems,
-        Map<String, String> releases,
-        String protection) {
-    public static final String ZERO_LOSS = "zero-loss";
-    public static final String DEGRADED = "degraded";
-    public static final String ASYNCHRONOUS = "asynchronous";
-
+        Map<String, String> releases) {
     public LinkStatus {
         releases = Objects.requireNonNullElse(releases, Map.of());
-        protection = Objects.requireNonNullElse(protection, ASYNCHRONOUS);
     }
 
     public boolean writes() {

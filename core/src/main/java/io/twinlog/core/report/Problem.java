@@ -11,12 +11,9 @@ import java.util.Comparator;
 public record Problem(String code, boolean blocking, String text, String remedy) {
     public static final String NO_WRITER = "no-writer";
     public static final String LINE_CUT = "line-cut";
-    public static final String WRITES_WAITING = "writes-waiting";
 
     /** Who takes writes comes first, and then what blocks a failover. */
-    public static final Comparator<Problem> WORST_FIRST = Comparator.comparing(
-                    (Problem problem) -> !problem.code().equals(NO_WRITER)
-                            && !problem.code().equals(LINE_CUT)
-                            && !problem.code().equals(WRITES_WAITING))
+    public static final Comparator<Problem> WORST_FIRST = Comparator.comparing((Problem problem) ->
+                    !problem.code().equals(NO_WRITER) && !problem.code().equals(LINE_CUT))
             .thenComparing(problem -> !problem.blocking());
 }

@@ -17,8 +17,6 @@ public enum Metric {
     GENERATION("Generation", LinkStatus::generation),
     PROMOTABLE("Promotable", status -> flag(status.promotable())),
     PAUSED("Paused", status -> flag(status.paused())),
-    DEGRADED("Degraded", status -> flag(status.protection().equals(LinkStatus.DEGRADED))),
-    ZERO_LOSS_WAIT_MS("ZeroLossWaitMs", status -> status.figures().getOrDefault(ProtectionStatus.WAIT, 0L)),
     PARTITIONS("PartitionCount", LinkStatus::partitions),
     LOSS_MS("LossMs", LinkStatus::lossMs),
     OFFSETS_AGE_MS("SafeOffsetsAgeMs", status -> status.figures().get("safe_offsets_age_ms")),

@@ -57,7 +57,6 @@ public final class Statuses {
                     "Mirroring is paused, so a failover loses all that has been written since.",
                     "Run 'twinlog link resume'."));
         }
-        problems.addAll(ProtectionStatus.problems(protocol, found));
         problems.addAll(found.problems());
         FirstCopy.problem(found.figures()).ifPresent(problems::add);
         // While the other cluster is silent every sync fails, and the protocol has said why.
@@ -94,8 +93,7 @@ public final class Statuses {
                 found.figures(),
                 Stream.concat(protocol.syncs().stream(), found.syncs().stream()).toList(),
                 problems,
-                releases,
-                ProtectionStatus.of(protocol));
+                releases);
     }
 
     /** Releases that speak one protocol differ only here. */

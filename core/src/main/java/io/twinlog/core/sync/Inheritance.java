@@ -16,19 +16,14 @@ import java.util.stream.Collectors;
  *
  * @param defaults the writer's, as they were set on the copies
  * @param chosen for each of those, the topics that set the same value themselves
- * @param replaced for each of those, this cluster's own default at the time; empty before release 0.4.0
  */
-public record Inheritance(Map<String, String> defaults, Map<String, Set<UUID>> chosen, Map<String, String> replaced) {
+public record Inheritance(Map<String, String> defaults, Map<String, Set<UUID>> chosen) {
     /** The name of the attachment. */
     public static final String KEY = "inherited";
 
-    public static final Inheritance NONE = new Inheritance(Map.of(), Map.of(), Map.of());
+    public static final Inheritance NONE = new Inheritance(Map.of(), Map.of());
 
-    public Inheritance {
-        replaced = Objects.requireNonNullElse(replaced, Map.of());
-    }
-
-    static Inheritance of(Map<String, String> defaults, List<TopicSpec> writers, Map<String, String> own) {
+    static Inheritance of(Map<String, String> defaults, List<TopicSpec> writers) {
         Map<String, Set<UUID>> chosen = new TreeMap<>();
         for (TopicSpec topic : writers) {
             defaults.forEach((key, value) -> {
@@ -37,32 +32,7 @@ public record Inheritance(Map<String, String> defaults, Map<String, Set<UUID>> c
                 }
             });
         }
-        return new Inheritance(defaults, chosen, Map.of()).replacing(own);
-    }
-
-    /** The same, with this cluster's present default wherever the one that was replaced is not known. */
-    public Inheritance replacing(Map<String, String> own) {
-        Map<String, String> known = new TreeMap<>(own);
-        known.putAll(replaced);
-        known.keySet().retainAll(defaults.keySet());
-        return new Inheritance(defaults, chosen, known);
-    }
-
-    /** The settings whose default the operator has changed here since they were inherited. */
-    public Set<String> outdatedBy(Map<String, String> own) {
-        return replaced.keySet().stream()
-                .filter(key -> !Objects.equals(replaced.get(key), own.get(key)))
-                .collect(Collectors.toSet());
-    }
-
-    public Inheritance without(Set<String> keys) {
-        return new Inheritance(without(defaults, keys), without(chosen, keys), without(replaced, keys));
-    }
-
-    private static <V> Map<String, V> without(Map<String, V> values, Set<String> keys) {
-        Map<String, V> rest = new TreeMap<>(values);
-        rest.keySet().removeAll(keys);
-        return rest;
+        return new Inheritance(defaults, chosen);
     }
 
     /** @param wasCopy whether a topic was here before this cluster became the writer */

@@ -50,7 +50,7 @@ public record TopicPlan(
                 new ArrayList<>(),
                 new TreeSet<>(),
                 new TreeSet<>(),
-                Inheritance.of(inherited, writer.topics(), standby.defaults()));
+                Inheritance.of(inherited, writer.topics()));
         Function<TopicSpec, Map<String, String>> settingsOf = source -> plan.settings(source, standby, knownSettings);
         Twins twins = new Twins(writer.brokers(), standby.brokers());
         for (Shadow shadow : Shadow.values()) {

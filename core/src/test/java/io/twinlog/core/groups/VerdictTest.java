@@ -2,7 +2,6 @@ package io.twinlog.core.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.groups.Verdict.Sender;
 import io.twinlog.core.link.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,34 +13,33 @@ class VerdictTest {
 
     @Test
     void aStrangerIsLoweredIfItsEpochShowsThatItIsStaleAndRefusedIfNothingDoes() {
-        for (long stored : List.of(-1L, 5L, CUT)) {
-            assertThat(Verdict.of(OLD_EPOCH, CUT, stored, Sender.STRANGER)).isEqualTo(Verdict.LOWER);
-            assertThat(Verdict.of(NO_EPOCH, CUT, stored, Sender.STRANGER)).isEqualTo(Verdict.REFUSE);
-            assertThat(Verdict.of(new Position(CUT, -1), CUT, stored, Sender.STRANGER))
-                    .isEqualTo(Verdict.STORE);
-        }
+        assertThat(Verdict.of(OLD_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.LOWER);
+        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.REFUSE);
+        assertThat(Verdict.of(new Position(CUT, -1), CUT, 5, false, false, true))
+                .isEqualTo(Verdict.STORE);
     }
 
     @Test
-    void aSenderThatIsUpToDateAndAGroupThatHasPassedTheCutAreBelievedWhateverTheirEpoch() {
+    void aMemberAConnectionThatIsUpToDateAndAGroupThatHasPassedTheCutAreBelievedWhateverTheirEpoch() {
         for (Position committed : List.of(OLD_EPOCH, NO_EPOCH)) {
-            assertThat(Verdict.of(committed, CUT, -1, Sender.UP_TO_DATE)).isEqualTo(Verdict.STORE);
-            assertThat(Verdict.of(committed, CUT, CUT, Sender.UP_TO_DATE)).isEqualTo(Verdict.STORE);
-            assertThat(Verdict.of(committed, CUT, CUT + 1, Sender.STRANGER)).isEqualTo(Verdict.STORE);
+            assertThat(Verdict.of(committed, CUT, CUT, true, false, true)).isEqualTo(Verdict.STORE);
+            assertThat(Verdict.of(committed, CUT, CUT, false, true, true)).isEqualTo(Verdict.STORE);
+            assertThat(Verdict.of(committed, CUT, CUT + 1, false, false, true)).isEqualTo(Verdict.STORE);
         }
     }
 
     @Test
-    void aKeptMemberThatCanStartOverIsRefusedEvenBelowTheCut() {
-        for (Position committed : List.of(OLD_EPOCH, NO_EPOCH, new Position(5, 3))) {
-            assertThat(Verdict.of(committed, CUT, -1, Sender.KEPT_AND_RESETTABLE))
-                    .isEqualTo(Verdict.REFUSE);
-        }
+    void aFirstCommitWithAnOldEpochIsLoweredHoweverLate() {
+        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, true, false, true)).isEqualTo(Verdict.LOWER);
+        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, true, false, false)).isEqualTo(Verdict.LOWER);
     }
 
     @Test
-    void aKeptMemberLeavesItsGroupTheCut() {
-        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, Sender.KEPT_MEMBER)).isEqualTo(Verdict.LOWER);
-        assertThat(Verdict.of(NO_EPOCH, CUT, -1, Sender.KEPT_MEMBER)).isEqualTo(Verdict.REFUSE_AT_CUT);
+    void aFirstCommitWithoutAnEpochIsDoubtedUntilItsSenderIsUpToDateOrTheFailoverIsLongPast() {
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, false, true)).isEqualTo(Verdict.REFUSE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, true, false, true)).isEqualTo(Verdict.LOWER);
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, true, true)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, false, false)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false, false)).isEqualTo(Verdict.REFUSE);
     }
 }

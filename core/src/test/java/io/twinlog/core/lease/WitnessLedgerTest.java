@@ -52,7 +52,7 @@ class WitnessLedgerTest {
 
         assertThat(ledger.ask(successor).granted()).isFalse();
         assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
-        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true, null));
+        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true));
         assertThat(ledger.ask(successor).granted()).isTrue();
     }
 
@@ -98,21 +98,10 @@ class WitnessLedgerTest {
         assertThat(introduce(SEAT, "west").quietMs()).isEqualTo(300);
     }
 
-    @Test
-    void aLateCallCannotVouchForAGenerationThatItsWriterHadLeftBeforeThisBoot() {
-        UUID boot = ledger.tell(new TellWitness(SEAT, "east", CURRENT, false, null, false, 0))
-                .boot();
-        Ticket next = new Ticket(CURRENT.generation() + 1, 0);
-
-        assertThat(ledger.tell(new TellWitness(SEAT, "east", next, false, boot, true, 0))
-                        .unbrokenSince())
-                .containsEntry(CURRENT.generation(), Standing.UNKNOWN_TERM);
-    }
-
     private Standing introduce(Seat seat, String cluster) {
         UUID boot = ledger.tell(new TellWitness(seat, cluster, CURRENT, false, null))
                 .boot();
-        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true, null));
+        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true));
     }
 
     private boolean grantsToEast(Seat seat, Ticket ticket) {

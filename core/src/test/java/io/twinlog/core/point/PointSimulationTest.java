@@ -46,16 +46,6 @@ class PointSimulationTest {
     }
 
     @Test
-    void takesNoPointFromAWriterOfTheFirstRelease() {
-        Simulation simulation = new Simulation(1, Weakening.NONE);
-        simulation.writer.runsFirstRelease = true;
-
-        assertThat(simulation.run(Duration.ofSeconds(3))).isEmpty();
-
-        assertThat(simulation.standby.commits).isZero();
-    }
-
-    @Test
     void isNotHeldUpByAPartitionThatNoTransactionUses() {
         Simulation simulation = afterFirstPoint();
 

@@ -172,6 +172,11 @@ final class SimStandby {
         }
 
         @Override
+        public boolean isUpToDate() {
+            return true;
+        }
+
+        @Override
         public String newName() {
             return clock.uuid().toString();
         }

@@ -60,7 +60,7 @@ final class SimWriter {
     double mingling;
 
     /** If not, every point is a round's. */
-    boolean runsFirstRelease;
+    boolean upToDate = true;
 
     int holds;
 
@@ -143,16 +143,7 @@ final class SimWriter {
     }
 
     CompletableFuture<PointDelta> take(TakePoint call) {
-        return Round.take(driver(), LINK, clock.uuid(), call)
-                .thenApply(delta -> runsFirstRelease
-                        ? new PointDelta(
-                                delta.required(),
-                                delta.optional(),
-                                delta.bundles(),
-                                delta.whole(),
-                                delta.gone(),
-                                delta.heldMs())
-                        : delta);
+        return Round.take(driver(), LINK, clock.uuid(), call);
     }
 
     CompletableFuture<PointCalls.LogEnds> logEnds() {
@@ -180,6 +171,11 @@ final class SimWriter {
             @Override
             public Layout layout() {
                 return known;
+            }
+
+            @Override
+            public boolean isUpToDate() {
+                return upToDate;
             }
 
             @Override

@@ -37,7 +37,9 @@ final class Simulation {
         /** Elections follow each other so closely that most points need a round. */
         STORMY(500),
         /** The standby finds most points by itself. */
-        CHANGEABLE(4000);
+        CHANGEABLE(4000),
+        /** The writer is of the release that only took rounds. */
+        OLD_WRITER(500);
 
         final int faultWithinMs;
 
@@ -49,6 +51,7 @@ final class Simulation {
     /** Runs with faults, then without; returns the first promise that was broken. */
     static Optional<String> trial(long seed, Weakening weakening, Weather weather) {
         Simulation simulation = new Simulation(seed, weakening);
+        simulation.writer.upToDate = weather != Weather.OLD_WRITER;
         SimClock clock = simulation.clock;
         boolean unclean = weakening == Weakening.COVER_BY_OFFSET
                 || weakening == Weakening.ELECTIONS_CROSSED

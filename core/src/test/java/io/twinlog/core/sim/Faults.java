@@ -76,68 +76,14 @@ final class Faults {
         }
     }
 
-    /** In some runs the standby hears nothing more, and an operator on each side then fails over. */
-    void onInvitation(SimCluster standby) {
-        if (!world.calm && world.theme == World.Theme.FAULTS && world.random.nextInt(8) == 0) {
-            long millis = until(standby.id + " hears nothing of its invitation") - world.clock.millis();
-            world.network.cut(standby.peer().id, standby.id, millis);
-            world.clock.after(50, () -> world.network.cut(standby.id, standby.peer().id, millis - 50));
-            for (SimCluster cluster : List.of(standby, standby.peer())) {
-                world.clock.after(world.random.nextInt(4000), () -> world.operator.failoverInStorm(cluster));
-            }
-        }
-    }
-
     /** It may lose the line first, and then writes on for longer than its standby can know. */
     void isolateRegion() {
-        Link east = world.east.link();
-        SimCluster writer = east != null && east.state().inOffice() ? world.east : world.west;
-        SimCluster cluster = world.theme == World.Theme.ZERO_LOSS ? writer : world.anyCluster();
-        if (world.theme == World.Theme.ZERO_LOSS && world.random.nextInt(3) == 0) {
-            if (world.random.nextBoolean()) {
-                degradeUnheard(writer);
-            } else {
-                returnWithoutABroker(writer);
-            }
-            return;
-        }
+        SimCluster cluster = world.anyCluster();
         cutRegionsApart();
         world.clock.after(world.pick(0, 0, 3000), () -> {
             if (!world.calm) {
                 long end = until(cluster.id + " is isolated");
                 cluster.brokers.forEach(broker -> broker.confinedUntil = end);
-            }
-        });
-    }
-
-    /** Only the standby's grants could tell of it: the witness is out of reach, and the standby's driver is down. */
-    private void degradeUnheard(SimCluster writer) {
-        SimCluster standby = writer.peer();
-        SimBroker driver = standby.brokers.get(0);
-        world.note(() -> writer.id + " loses its witnesses and " + driver + ", and then the line");
-        world.witnesses.keySet().forEach(url -> world.network.cut(writer.id, url, 15_000));
-        standby.unnoticed = true;
-        driver.killed = true;
-        world.clock.after(100, () -> writer.brokers.forEach(broker -> broker.waited(60_000)));
-        world.clock.after(2000, () -> {
-            if (!world.calm) {
-                world.network.cut("east", "west", 13_000);
-                world.network.cut("west", "east", 13_000);
-            }
-            standby.unnoticed = false;
-            restart(standby, driver.id);
-        });
-    }
-
-    /** One broker misses the end of a short degraded period, and the region is lost later. */
-    private void returnWithoutABroker(SimCluster writer) {
-        world.note(() -> writer.id + " degrades, and its last broker is then stranded");
-        world.network.cut(writer.id, writer.peer().id, 700);
-        writer.brokers.forEach(broker -> broker.waited(60_000));
-        world.clock.after(600, () -> writer.brokers.get(2).strandedUntil = world.clock.millis() + 6000);
-        world.clock.after(9000, () -> {
-            if (!world.calm) {
-                isolateRegion();
             }
         });
     }

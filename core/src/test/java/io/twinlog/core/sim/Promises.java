@@ -10,8 +10,6 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
-import io.twinlog.core.report.FlipReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,8 +33,6 @@ final class Promises {
         CUT_OR_CLOSED,
         /** P6: a standby has dropped its suffix and its old transactions everywhere before it can be promoted. */
         RECONCILED_BEFORE_FOLLOWING,
-        /** P7: a failover that is reported as lossless keeps every write that a zero-loss topic acknowledged. */
-        LOSSLESS_IS_TRUE,
         /** A standby fails over by itself only if it is allowed to, and within the bound on the loss. */
         AUTOMATIC_ONLY_WITHIN_BOUND,
         /** P5: a take-back keeps open transactions only if nobody has written since, or ended them. */
@@ -66,14 +62,10 @@ final class Promises {
     int takenBack;
     int restores;
     int resumed;
-    int offers;
-    int offersTakenBack;
     int automatic;
     private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
     boolean oneWriterWaived;
-
-    final Holds holds;
 
     private final World world;
     private final Set<StepDone> stepsDone = new HashSet<>();
@@ -85,7 +77,6 @@ final class Promises {
 
     Promises(World world) {
         this.world = world;
-        holds = new Holds(world);
     }
 
     long written(int generation) {
@@ -106,7 +97,6 @@ final class Promises {
 
     /** Notes for how long the writer has gone on beyond what the standby holds. */
     void toldKeptUntil(SimBroker driver, long keptMillis) {
-        holds.toldKeptUntil(driver.cluster, keptMillis);
         exposures.put(driver, driver.cluster.peer().wroteAt - keptMillis);
     }
 
@@ -128,10 +118,7 @@ final class Promises {
         automatic++;
         long lost = exposures.get(driver);
         FailoverPolicy policy = next.spec().failover();
-        boolean allowed = policy.automatic() == FailoverPolicy.Mode.ON
-                || (policy.automatic() == FailoverPolicy.Mode.LOSSLESS
-                        && now.state().protection().stage() == Protection.Stage.LEVEL);
-        if (!allowed || (policy.maxLossMs() != null && lost > policy.maxLossMs())) {
+        if (policy.automatic() != FailoverPolicy.Mode.ON || lost > policy.maxLossMs()) {
             fail(Invariant.AUTOMATIC_ONLY_WITHIN_BOUND, driver + " gave up " + lost + " ms under " + policy);
         }
     }
@@ -156,7 +143,6 @@ final class Promises {
                 writer = broker;
                 if (broker.view.link() != null) {
                     written.merge(broker.view.link().generation(), 1L, Long::sum);
-                    holds.accepts(broker);
                 }
             }
         }
@@ -185,12 +171,7 @@ final class Promises {
             return;
         }
         highestGeneration = Math.max(highestGeneration, now.generation());
-        if (was.state().offered() && now.phase() == Phase.REJOINING) {
-            leftOffer(cluster, was, now);
-        }
-        holds.stored(cluster, was, now);
         if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
-            checkLossless(cluster, was, after);
             opened(cluster, was, cuts(after));
         } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.FOLLOWING) {
             REJOIN_STEPS.forEach(step -> require(Invariant.RECONCILED_BEFORE_FOLLOWING, cluster, was, step));
@@ -208,25 +189,6 @@ final class Promises {
                         .entrySet()
                         .containsAll(cuts(before).positions().byPartition().entrySet())) {
             fail(Invariant.CUT_IS_FINAL, cuts(before) + " became " + cuts(after));
-        }
-    }
-
-    /** An old writer that rejoins with no operator's order must have nothing to drop. */
-    private void leftOffer(SimCluster cluster, Link offered, Link now) {
-        offers++;
-        int generation = offered.generation();
-        if (now.state().takingBack()) {
-            offersTakenBack++;
-        } else if (copied(generation) != written(generation) && generation > doubtfulGeneration) {
-            fail(Invariant.SWITCHOVER_LOSES_NOTHING, cluster.id + " rejoins unasked from " + offered.state());
-        }
-    }
-
-    private void checkLossless(SimCluster cluster, Link promoting, Image opened) {
-        FlipReport report = world.decode(opened.attachments().get("report"), FlipReport.class);
-        String topic = cuts(opened).lossy() ? holds.lostTopic(cluster, promoting, report) : null;
-        if (topic != null && promoting.generation() > doubtfulGeneration && !oneWriterWaived) {
-            fail(Invariant.LOSSLESS_IS_TRUE, cluster.id + " may lack writes to " + topic + " at " + promoting.state());
         }
     }
 

@@ -12,7 +12,6 @@ import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.ZeroLoss;
 import io.twinlog.core.report.Event;
 import java.time.Duration;
 import java.util.HashMap;
@@ -64,17 +63,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         leases = new LeaseKeeper(network, this, this);
         driver = new Driver(network, this, this, this, world::randomId);
         driver.serveOn(this);
-        serve(
-                LeaseCalls.AskStandby.class,
-                Driver.Audience.NODE_AT_ANY_BROKER,
-                (ask, by) -> leases.grant(
-                        world.weakened(Weakening.STANDBY_GRANTS_DEGRADED)
-                                ? new LeaseCalls.AskStandby(ask.link(), ask.ticket(), ask.leaseMs(), 0)
-                                : ask));
-        serve(
-                LeaseCalls.ConfirmLease.class,
-                Driver.Audience.NODE_AT_ANY_BROKER,
-                (call, by) -> completedFuture(call).thenApply(leases::confirm));
+        serve(LeaseCalls.AskStandby.class, Driver.Audience.NODE_AT_ANY_BROKER, (ask, by) -> leases.grant(ask));
         peerRoutes.start();
         leases.start();
         driver.start();
@@ -104,31 +93,6 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
                 && (leases.holds(link.spec().id(), link.generation())
                         || (world.weakened(Weakening.LEASELESS)
                                 && link.state().arming().grantsItself()));
-    }
-
-    ZeroLoss held() {
-        Link link = view.link();
-        if (world.weakened(Weakening.HOLDS_BY_METADATA)) {
-            return link.state().holdingSince() == null
-                    ? ZeroLoss.NONE
-                    : link.spec().zeroLoss();
-        }
-        return leases.held(link);
-    }
-
-    /** Its writes wait for as long as the standby has not mirrored, and in a storm now and then for no reason. */
-    void timeWaits() {
-        if (view.link() != null && acceptsWrites() && held().selectsAny()) {
-            world.promises.holds.accepts(this);
-            boolean hiccup = !world.calm && world.random.nextInt(400) == 0;
-            waited(hiccup ? 60_000 : world.clock.millis() - cluster.peer().mirroredAt);
-        }
-    }
-
-    void waited(long millis) {
-        if (view.link() != null) {
-            driver.waited(view.link(), millis, "a write");
-        }
     }
 
     boolean sendsHeartbeats() {

@@ -47,10 +47,6 @@ final class SimCluster {
     long mirroredAt;
 
     long wroteAt;
-
-    /** It has all that the other cluster acknowledged before then. */
-    long keptUntil;
-
     boolean dead;
     /** Whether the controller has yet to notice what happens to its brokers. */
     boolean unnoticed;
@@ -64,7 +60,6 @@ final class SimCluster {
     private int controllerEpoch;
     private NodeClock controllerClock;
     private boolean hasServedGrant;
-    private long lag = 50;
     private int highestBand;
     private Image deposed;
     private long deposedUntil;
@@ -164,12 +159,6 @@ final class SimCluster {
             Map<String, String> attachments = new HashMap<>(image.attachments());
             attachments.putAll(commit.attachments());
             attachments.values().removeIf(String::isEmpty);
-            if (!commit.attachments().getOrDefault("invited", "").isEmpty()) {
-                world.faults.onInvitation(this);
-            }
-            if (world.weakened(Weakening.INVITATION_NOT_STORED)) {
-                attachments.remove("invited");
-            }
             Store.CommitLink applied = weaken(before, commit);
             ownGrants.committed(applied);
             store(applied.next(), commit.next() == null ? Map.of() : attachments);
@@ -179,24 +168,6 @@ final class SimCluster {
 
     private Store.CommitLink weaken(Link before, Store.CommitLink commit) {
         Link next = commit.next();
-        if (next != null
-                && before != null
-                && world.weakened(Weakening.SETTING_IS_HARMLESS)
-                && next.phase() == Phase.WRITING
-                && !next.spec().zeroLoss().selectsSame(before.spec().zeroLoss())) {
-            LinkState was = before.state();
-            LinkState same = new LinkState(
-                    was.version() + 1,
-                    was.phase(),
-                    was.generation(),
-                    was.term(),
-                    was.arming(),
-                    next.state().agreement(),
-                    null,
-                    null,
-                    was.protection());
-            return new Store.CommitLink(commit.expected(), new Link(next.spec(), same), commit.attachments());
-        }
         if (next == null || before == null || next.phase() == before.phase()) {
             return commit;
         }
@@ -205,21 +176,6 @@ final class SimCluster {
                 && peer().link() != null
                 && peer().link().state().ticket().generation() == next.generation()) {
             throw SimNetwork.SILENCE;
-        }
-        if (next.phase() == Phase.DEPOSED
-                && before.state().offered()
-                && world.weakened(Weakening.FAILOVER_PASSES_FOR_OFFER)) {
-            LinkState was = before.state();
-            LinkState rejoining = new LinkState(
-                    was.version() + 1,
-                    Phase.REJOINING,
-                    was.generation() + 1,
-                    0,
-                    was.arming(),
-                    was.agreement(),
-                    was.order(),
-                    null);
-            return new Store.CommitLink(commit.expected(), new Link(before.spec(), rejoining), commit.attachments());
         }
         if (next.phase() != Phase.PROMOTING) {
             return commit;
@@ -264,11 +220,7 @@ final class SimCluster {
             world.promises.stored(this, before, image);
             world.forgetting.stored(this, before, image);
             world.faults.onTransition();
-            if (next != null
-                    && next.state().grantsPeer()
-                    && before.link() != null
-                    && before.link().phase() == Phase.FENCED
-                    && !before.link().state().offered()) {
+            if (next != null && next.state().justHandedOver() && before.link().phase() == Phase.FENCED) {
                 world.handedOverTo(peer());
             }
         }
@@ -278,12 +230,9 @@ final class SimCluster {
         if (!dead && !peer().dead && !world.network.isCut(peer().id, id)) {
             mirroredAt = world.clock.millis();
         }
-        lag = world.steps.lag(lag);
-        keptUntil = Math.max(world.calm ? 0 : keptUntil, mirroredAt - lag);
         if (brokers.stream().anyMatch(SimBroker::acceptsWrites)) {
             wroteAt = world.clock.millis();
         }
-        brokers.forEach(SimBroker::timeWaits);
     }
 
     /** As the controller does: it fences a broker whose heartbeats have stopped, and lets it in again later. */

@@ -11,7 +11,6 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.DriverCalls;
-import io.twinlog.core.lease.LeaseCalls;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -75,7 +74,6 @@ final class SimNetwork {
 
     private void timeOut(Call<?> call, CompletableFuture<Object> answer) {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
-                || (call instanceof LeaseCalls.ConfirmLease && world.weakened(Weakening.SILENCE_CONFIRMS_HOLDING))
                 || (call instanceof DriverCalls.ConfirmView && world.weakened(Weakening.SILENCE_CONFIRMS_LINK))) {
             answer.complete(Done.DONE);
         }

@@ -5,7 +5,6 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
-import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
@@ -30,12 +29,9 @@ final class SimOperator {
     SimOperator(World world) {
         this.world = world;
         meanGapMillis = world.pick(200, 600, 2000);
-        boolean zeroLoss = world.theme == World.Theme.ZERO_LOSS;
-        mix.addAll(Collections.nCopies(zeroLoss ? world.pick(0, 0, 1) : world.pick(0, 6, 6), this::switchover));
-        mix.addAll(Collections.nCopies(zeroLoss ? world.pick(0, 0, 1) : world.pick(0, 0, 1), this::setZeroLoss));
+        mix.addAll(Collections.nCopies(world.pick(0, 6, 6), this::switchover));
         boolean unattended = world.theme == World.Theme.UNATTENDED;
-        mix.addAll(Collections.nCopies(
-                unattended ? 0 : zeroLoss ? world.pick(0, 1, 2) : world.pick(0, 6, 6), this::failover));
+        mix.addAll(Collections.nCopies(unattended ? 0 : world.pick(0, 6, 6), this::failover));
         mix.addAll(Collections.nCopies(8, this::repair));
         mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::alter));
         mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::deleteSometimes));
@@ -75,11 +71,7 @@ final class SimOperator {
             vouch(cluster);
         } else if (peerForgot && !link.spec().peerClusterId().equals(cluster.peer().clusterId)) {
             // The status can only say that another cluster answers. The runbook does the rest.
-            follow(
-                    cluster,
-                    link.state().inOffice() && !link.state().offered()
-                            ? "'twinlog link replace-standby'"
-                            : "'twinlog failover'");
+            follow(cluster, link.state().inOffice() ? "'twinlog link replace-standby'" : "'twinlog failover'");
         } else if (!peerForgot
                 && (peer == null || !peer.spec().id().equals(link.spec().id()))
                 // A creation or a deletion ends by itself. An alteration waits for a standby that is gone.
@@ -116,8 +108,6 @@ final class SimOperator {
         }
         if (refusal.contains("restart the witness")) {
             world.witnessOf(cluster.link()).restart(0);
-        } else if (peer == null && refusal.contains("first run 'twinlog failover' here")) {
-            flip(cluster, Kind.FAILOVER, 0, false);
         } else if (peer == null && refusal.contains("delete it here and create it again")) {
             send(cluster, new Operator.DeleteLink(LINK, false));
         } else if (peer == null && refusal.contains("link delete --vouch-peer-dead")) {
@@ -146,7 +136,7 @@ final class SimOperator {
                                 && dead.state().arming().bindsWriter()
                                 && dead.generation() <= survivor.link().generation()));
         world.promises.oneWriterWaived |= !staysFenced;
-        if (survivor.link().phase().writerSide() && !survivor.link().state().offered()) {
+        if (survivor.link().phase().writerSide()) {
             send(survivor, new Operator.ContinueAlone(LINK));
         } else {
             flip(survivor, Kind.FAILOVER, 0, true);
@@ -155,12 +145,6 @@ final class SimOperator {
 
     void switchover(SimCluster cluster) {
         flip(cluster, Kind.SWITCHOVER, world.pick(300, 1500, 6000, 30_000), false);
-    }
-
-    void failoverInStorm(SimCluster cluster) {
-        if (!world.calm) {
-            failover(cluster);
-        }
     }
 
     private void failover(SimCluster cluster) {
@@ -202,24 +186,6 @@ final class SimOperator {
     private void setPolicy(SimCluster cluster) {
         Mode mode = world.pick(Mode.ON, Mode.ON, Mode.ON, Mode.OBSERVE, Mode.OFF);
         send(cluster, new SetFailoverPolicy(LINK, mode, world.pick(3000L, 6000L, 30_000L), world.pick(2000L, 4000L)));
-    }
-
-    private void setZeroLoss(SimCluster cluster) {
-        List<String> both = Holds.TOPICS;
-        setZeroLoss(cluster, world.pick(both, both, both, both.subList(0, 1), both.subList(1, 2), List.<String>of()));
-    }
-
-    void setZeroLoss(SimCluster cluster, List<String> topics) {
-        send(
-                cluster,
-                new SetFailoverPolicy(
-                        LINK,
-                        world.pick(Mode.ON, Mode.ON, Mode.LOSSLESS, null),
-                        60_000L,
-                        null,
-                        new NameFilter(topics, List.of()),
-                        null,
-                        world.pick(FailoverPolicy.NEVER, 1000L, 1000L, 3000L)));
     }
 
     private void deleteSometimes(SimCluster cluster) {

@@ -8,11 +8,8 @@ import io.twinlog.core.lease.LeaseCalls.TellWitness;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -52,24 +49,16 @@ final class SimWitness {
                 return new Grant(false);
             }
             if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
-                ledger.tell(new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null));
+                ledger.tell(new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true));
             }
             Grant grant = ledger.ask(
                     world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
-                            ? new AskWitness(
-                                    ask.seat(),
-                                    ask.peerClusterId(),
-                                    ask.ticket(),
-                                    shortestSetting(),
-                                    ask.holdingSince())
+                            ? new AskWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting())
                             : ask);
             hasGranted |= grant.granted();
             return grant;
         }
-        return tell((TellWitness) call);
-    }
-
-    private Standing tell(TellWitness told) {
+        TellWitness told = (TellWitness) call;
         if (told.boot() != null) {
             introductions.add(told);
         }
@@ -82,43 +71,13 @@ final class SimWitness {
             return ledger.tell(retold(told, Ticket.LOWEST, null));
         }
         Standing known = ledger.tell(told);
-        if (world.weakened(Weakening.WITNESS_FORGETS_DEGRADING)) {
-            int sealed = known.floor().generation() - 1;
-            Map<Integer, Integer> unbroken = new HashMap<>(Map.of(sealed, 0));
-            unbroken.putAll(known.unbrokenSince());
-            Set<String> both = Set.of(world.east.clusterId, world.west.clusterId);
-            return told.mirrors() || told.floor().term() > 0
-                    ? known
-                    : new Standing(
-                            known.boot(),
-                            known.floor(),
-                            both,
-                            known.aloneAt(),
-                            known.quietMs(),
-                            known.leftMs(),
-                            unbroken);
-        }
         if (world.weakened(Weakening.CUT_LINE_IS_SILENCE) && told.mirrors()) {
-            return new Standing(
-                    known.boot(),
-                    known.floor(),
-                    known.heard(),
-                    known.aloneAt(),
-                    60_000,
-                    -56_000L,
-                    known.unbrokenSince());
+            return new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L);
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
                         || (world.weakened(Weakening.WITNESS_FORGETS_GRANTS) && !hasGranted)
-                ? new Standing(
-                        known.boot(),
-                        known.floor(),
-                        known.heard(),
-                        known.aloneAt(),
-                        Long.MAX_VALUE,
-                        null,
-                        known.unbrokenSince())
+                ? new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), Long.MAX_VALUE, null)
                 : known;
     }
 
@@ -137,7 +96,6 @@ final class SimWitness {
     }
 
     private static TellWitness retold(TellWitness told, Ticket floor, UUID boot) {
-        return new TellWitness(
-                told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors(), told.holdingSince());
+        return new TellWitness(told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors());
     }
 }

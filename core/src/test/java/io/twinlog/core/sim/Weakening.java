@@ -8,12 +8,6 @@ enum Weakening {
     NONE,
     /** The standby opens once it holds the final point, while the writer may still reopen on its timeout. */
     ABORT_ON_TIMEOUT,
-    /** The standby takes an offer without holding its final point. */
-    OFFER_TAKEN_UNSEEN,
-    /** The standby invites an offer without storing that, and so may grant its own leases beside a take-back. */
-    INVITATION_NOT_STORED,
-    /** An old writer takes any promotion of the standby for the switchover that it offered, and rejoins unasked. */
-    FAILOVER_PASSES_FOR_OFFER,
     /** A writer that has not armed its standby writes without a lease. */
     LEASELESS,
     /** The new writer grants its own leases, although the old one handed over armed. */
@@ -36,18 +30,6 @@ enum Weakening {
     CUT_LINE_IS_SILENCE,
     /** A take-back keeps open transactions if this cluster granted nothing, whatever the witness did. */
     RESUMES_BY_OWN_GRANTS,
-    /** A broker lets answers through once its metadata says so, without a lease that records it. */
-    HOLDS_BY_METADATA,
-    /** A standby that is level grants a degraded lease. */
-    STANDBY_GRANTS_DEGRADED,
-    /** A restarted witness takes it that the writer was never degraded. */
-    WITNESS_FORGETS_DEGRADING,
-    /** A returning writer takes a broker that does not answer to hold answers. */
-    SILENCE_CONFIRMS_HOLDING,
-    /** A standby calls itself level without what was acknowledged while the writer was degraded. */
-    LEVEL_AT_ONCE,
-    /** The zero-loss topics change like any harmless setting. */
-    SETTING_IS_HARMLESS,
     /** A restarted witness believes an introduction that was meant for an earlier boot. */
     STALE_HELLO,
     /** The witness is sealed before the standby's own seal is committed, and not again. */
@@ -76,24 +58,16 @@ enum Weakening {
                     WITNESS_GRANTS_BOTH,
                     RESTORED_WRITER_STAYS -> World.Theme.FORGETTING;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> World.Theme.UNATTENDED;
-            case HOLDS_BY_METADATA,
-                    STANDBY_GRANTS_DEGRADED,
-                    WITNESS_FORGETS_DEGRADING,
-                    SILENCE_CONFIRMS_HOLDING,
-                    LEVEL_AT_ONCE,
-                    SETTING_IS_HARMLESS -> World.Theme.ZERO_LOSS;
             default -> World.Theme.FAULTS;
         };
     }
 
     Promises.Invariant breaks() {
         return switch (this) {
-            case OFFER_TAKEN_UNSEEN, FAILOVER_PASSES_FOR_OFFER -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESTORED_WRITER_STAYS -> Promises.Invariant.CONVERGES;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> Promises.Invariant.AUTOMATIC_ONLY_WITHIN_BOUND;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
-            default ->
-                theme() == World.Theme.ZERO_LOSS ? Promises.Invariant.LOSSLESS_IS_TRUE : Promises.Invariant.ONE_WRITER;
+            default -> Promises.Invariant.ONE_WRITER;
         };
     }
 }

@@ -4,7 +4,6 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.store.Json;
 import java.util.HashMap;
@@ -34,9 +33,7 @@ final class World {
         FAULTS,
         FORGETTING,
         /** Automatic failover is on, regions fall silent, and the operator orders no failover. */
-        UNATTENDED,
-        /** Zero-loss topics are on and change, regions fall silent, and flips are rare enough for a standby to be level. */
-        ZERO_LOSS
+        UNATTENDED
     }
 
     final Theme theme;
@@ -64,24 +61,12 @@ final class World {
 
     /** @param trace takes each thing that happens; null to run faster */
     World(long seed, Weakening weakening, Consumer<String> trace) {
-        this(seed, weakening, weakening == Weakening.NONE ? null : weakening.theme(), trace);
-    }
-
-    /** @param chosen null to draw it from the seed */
-    World(long seed, Weakening weakening, Theme chosen, Consumer<String> trace) {
         this.weakening = weakening;
         this.trace = trace;
         random = new SplittableRandom(seed);
-        Theme drawn = pick(
-                Theme.FAULTS,
-                Theme.FAULTS,
-                Theme.FAULTS,
-                Theme.FORGETTING,
-                Theme.FORGETTING,
-                Theme.UNATTENDED,
-                Theme.ZERO_LOSS,
-                Theme.ZERO_LOSS);
-        theme = chosen == null ? drawn : chosen;
+        Theme drawn =
+                pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
+        theme = weakening == Weakening.NONE ? drawn : weakening.theme();
         network = new SimNetwork(this);
         operator = new SimOperator(this);
         faults = new Faults(this);
@@ -106,12 +91,9 @@ final class World {
     }
 
     Promises run() {
-        protocol = random.nextInt(8) == 0 ? pick(ProtocolVersion.THIRD - 1, ProtocolVersion.THIRD) : protocol;
+        protocol -= random.nextInt(8) == 0 ? 1 : 0;
         begin();
         operator.start();
-        if (theme == Theme.ZERO_LOSS) {
-            List.of(1000, 4000).forEach(millis -> clock.after(millis, () -> operator.setZeroLoss(east, Holds.TOPICS)));
-        }
         clock.after(pick(0, 5000, 5000), faults::start);
         if (theme != Theme.FAULTS) {
             for (int left = pick(1, 1, 2, 4); left > 0; left--) {
@@ -176,10 +158,6 @@ final class World {
                 && link.phase() == Phase.WRITING
                 && standby.state().promotable()
                 && standby.state().ticket().equals(link.state().ticket())
-                && (!link.spec().zeroLoss().selectsAny()
-                        || standby.state()
-                                .protection()
-                                .equals(link.state().protection().at(Protection.Stage.LEVEL)))
                 && (cuts == null || cuts.pending().isEmpty())
                 && !writer.image.attachments().containsKey("outbox")
                 && !writer.peer().image.attachments().containsKey("outbox")

@@ -146,8 +146,7 @@ class StatusesTest {
                 null,
                 renewedMs,
                 renewedMs,
-                leaseEndedMs,
-                null);
+                leaseEndedMs);
         return Statuses.of("here", protocol, TOPICS, figure(KeptUntil.FIGURE, 60_000), null, Map.of());
     }
 

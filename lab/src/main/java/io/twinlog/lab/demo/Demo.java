@@ -37,7 +37,7 @@ public final class Demo {
         StringBuilder text = new StringBuilder(
                 "\nFrom each command until every partition was written and every group was reading again:\n");
         for (FlipFigures flip : report.flips()) {
-            text.append("  %-10s to %s  %4.1f s, %d acknowledged records lost on asynchronous topics\n"
+            text.append("  %-10s to %s  %4.1f s, %d acknowledged records lost\n"
                     .formatted(flip.step(), flip.to(), flip.flipS(), flip.recordsLost()));
         }
         return text
@@ -50,7 +50,6 @@ public final class Demo {
           P4  No retry made a duplicate, and no new record was taken for one.
           P5  Every transaction is whole, and the pipeline processed each input once.
           P6  Whatever the failover lost is reported, is in quarantine, and stayed gone.
-          P7  The failover needed no operator, and lost nothing on the zero-loss topics, which are every other one.
         """.formatted(
                                 report.figures().get("records_checked"),
                                 report.figures().get("transactions_checked"));

@@ -27,7 +27,6 @@ final class Disasters {
     private static final long AWAKE_ALONE_MS = 3_000;
     private static final long HEARING_MS = 1_500;
     private static final long PAST_THE_LEASE_MS = 5_000;
-    private static final long LONGEST_CUT_MS = 5_000;
 
     private final Sandbox sandbox;
     private final Layout layout;
@@ -52,16 +51,6 @@ final class Disasters {
                 Faults.sleep(PAST_THE_LEASE_MS);
             }
             case FAILOVER_POWER_LOSS -> cutPower(writer);
-            case FAILOVER_CUT -> {
-                sandbox.cut(writer.toString(), writer.other().toString());
-                sandbox.cut(writer.other().toString(), writer.toString());
-                Faults.sleep(random.nextLong(LONGEST_CUT_MS));
-                if (random.nextBoolean()) {
-                    sandbox.kill(writer.toString());
-                } else {
-                    cutPower(writer);
-                }
-            }
             case FAILOVER_LAGGING -> {
                 everyThirdBroker(writer.other(), 2).forEach(broker -> sandbox.isolate(broker.name()));
                 Faults.sleep(FALLING_BEHIND_MS);

@@ -89,7 +89,6 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         narrator.accept("Linked, east writing. Creating %d partitions, which appear on west by themselves."
                 .formatted(profile.partitions()));
         Topics.create(layout, addresses);
-        new LinkPolicy(layout, operator.commands()).protect(Site.EAST);
         List<Shard> shards = Shard.all(profile.loadProcesses());
         try (Load load = new Load(profile, addresses, shards, seed, workspace::shard)) {
             load.start();

@@ -6,11 +6,8 @@ import io.twinlog.lab.drill.check.Verdict;
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Load;
 import io.twinlog.lab.drill.load.Shard;
-import io.twinlog.lab.drill.load.Topics;
 import io.twinlog.lab.drill.plan.Layout;
-import io.twinlog.lab.drill.plan.Policy;
 import io.twinlog.lab.drill.plan.Profile;
-import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.RecordingFiles;
@@ -91,7 +88,17 @@ public final class ManualDrill {
      * @return how long the command took, in seconds
      */
     public double flip(Step step, Bootstraps addresses, List<String> flags) {
-        Operator operator = new Operator(layout, workspace, commands(addresses, flags));
+        Operator operator = new Operator(
+                layout,
+                workspace,
+                (site, arguments) -> CommandRun.of(
+                        Installation.find(),
+                        Stream.of(
+                                        List.of(arguments),
+                                        flags,
+                                        List.of("--json", "--bootstrap-server", addresses.direct(site)))
+                                .flatMap(List::stream)
+                                .toList()));
         if (step == Step.ELECTIONS) {
             long startUs = Clock.nowUs();
             operator.rotateLeaders(addresses);
@@ -109,26 +116,9 @@ public final class ManualDrill {
         }
     }
 
-    /** Creates the topics, and gives the link the profile's zero loss and automatic failover. */
-    public static void prepare(Layout layout, Bootstraps addresses, List<String> flags) {
-        Topics.create(layout, addresses);
-        LinkPolicy policy = new LinkPolicy(layout, commands(addresses, flags));
-        policy.protect(Site.EAST);
-        policy.prepare(Step.FAILOVER, Site.EAST);
-    }
-
-    private static Operator.Commands commands(Bootstraps addresses, List<String> flags) {
-        return (site, arguments) -> CommandRun.of(
-                Installation.find(),
-                Stream.of(List.of(arguments), flags, List.of("--json", "--bootstrap-server", addresses.direct(site)))
-                        .flatMap(List::stream)
-                        .toList());
-    }
-
-    private double order(Operator operator, Step step) {
+    private static double order(Operator operator, Step step) {
         if (step != Step.REJOIN) {
-            boolean automatic = step.losesRegion() && layout.profile().policy().automatic() != Policy.Automatic.OFF;
-            Flip flip = automatic ? operator.awaitFailover(step) : operator.flip(step);
+            Flip flip = operator.flip(step);
             return Clock.seconds(flip.endUs() - flip.startUs());
         }
         Rejoin rejoin = operator.rejoin();

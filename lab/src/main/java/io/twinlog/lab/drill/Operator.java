@@ -2,7 +2,6 @@ package io.twinlog.lab.drill;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.load.Bootstraps;
@@ -41,9 +40,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
 final class Operator {
@@ -73,87 +69,35 @@ final class Operator {
         problems = new CopyOnWriteArrayList<>(earlier.problems());
     }
 
-    Commands commands() {
-        return commands;
-    }
-
     Site writer() {
         return timeline().lastWriter();
     }
 
-    /** With zero loss, also until the link has returned to that by itself. */
     void awaitPromotable() {
         Site standby = writer().other();
-        Predicate<JsonNode> ready = status -> status.path("promotable").asBoolean()
-                && !status.path("protection").asText().equals("degraded");
         Await.until(
                 LIMIT,
-                () -> ready.test(commands.run(standby, "status").json()),
+                () -> commands.run(standby, "status").json().path("promotable").asBoolean(),
                 () -> standby + " did not become promotable: "
                         + commands.run(standby, "status").json().path("problems"));
     }
 
     /** Makes the standby the writer. */
     Flip flip(Step step) {
-        return flip(step, Clock.nowUs());
-    }
-
-    private Flip flip(Step step, long startUs) {
         Site to = writer().other();
         String command = step == Step.SWITCHOVER ? "switchover" : "failover";
+        long startUs = Clock.nowUs();
         JsonNode report = order(to, command);
         long endUs = Clock.nowUs();
         JsonNode whole = report.path("pending").isEmpty() ? report : awaitWholeReport(to, command, report);
-        return record(step, startUs, endUs, whole);
-    }
-
-    /** Gives no order, unless the standby says that it will not fail over by itself and a fault may be the reason. */
-    Flip awaitFailover(Step step) {
-        Site to = writer().other();
-        long startUs = Clock.nowUs();
-        AtomicReference<JsonNode> status = new AtomicReference<>(Json.TEXT.createObjectNode());
-        Supplier<JsonNode> last = () -> Objects.requireNonNull(status.get());
-        BooleanSupplier writes = () -> last.get().path("role").asText().equals("writer");
-        BooleanSupplier withheld = () -> last.get().findValuesAsText("code").contains("failover-withheld");
-        Await.within(LIMIT, () -> {
-            CommandRun run = commands.run(to, "status");
-            if (run.exitCode() == 0) {
-                status.set(run.json());
-            }
-            return writes.getAsBoolean()
-                    || (withheld.getAsBoolean() && layout.profile().faultsInFlips());
-        });
-        long endUs = Clock.nowUs();
-        if (writes.getAsBoolean()) {
-            ObjectNode unread =
-                    Json.TEXT.createObjectNode().set("generation", last.get().path("generation"));
-            unread.putArray("pending").add("the report");
-            return record(step, startUs, endUs, awaitWholeReport(to, "failover", unread));
-        }
-        if (!withheld.getAsBoolean() || !layout.profile().faultsInFlips()) {
-            problem(to + " did not fail over by itself: " + last.get().path("problems"));
-        }
-        return flip(step, startUs);
-    }
-
-    private Flip record(Step step, long startUs, long endUs, JsonNode whole) {
-        Site to = writer().other();
         Map<Integer, Long> cuts = new HashMap<>();
 
         eachPartition(
                 whole.path("partitions"),
                 (number, entry) -> cuts.put(number, entry.required("cut_offset").asLong()));
-        Flip flip = new Flip(
-                step,
-                to,
-                startUs,
-                endUs,
-                cuts,
-                aborted(whole),
-                suffixes(whole.path("suffixes")),
-                whole.path("lossless").asBoolean());
+        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted(whole), suffixes(whole.path("suffixes")));
         flips.add(flip);
-        save(step.losesRegion() ? "failover" : "switchover", whole);
+        save(command, whole);
         return flip;
     }
 
@@ -271,12 +215,10 @@ final class Operator {
     private JsonNode awaitWholeReport(Site site, String command, JsonNode first) {
         AtomicReference<JsonNode> latest = new AtomicReference<>(first);
         Await.within(LIMIT, () -> {
-            CommandRun history = commands.run(site, "history");
-            (history.exitCode() == 0 ? history.json().findValues("report") : List.<JsonNode>of())
-                    .stream()
-                            .filter(report -> report.path("kind").asText().equalsIgnoreCase(command)
-                                    && report.path("generation").equals(first.path("generation")))
-                            .forEach(latest::set);
+            commands.run(site, "history").json().findValues("report").stream()
+                    .filter(report -> report.path("kind").asText().equalsIgnoreCase(command)
+                            && report.path("generation").equals(first.path("generation")))
+                    .forEach(latest::set);
             return Objects.requireNonNull(latest.get()).path("pending").isEmpty();
         });
         return Objects.requireNonNull(latest.get());

@@ -35,8 +35,6 @@ public record Report(
         clients.put("stock_transactional_producers", profile.openTransactions());
         clients.put("stock_groups", profile.stockGroups());
         clients.put("light_groups", profile.groups() - profile.stockGroups());
-        clients.put("librdkafka_producers", profile.librdkafkaClients());
-        clients.put("librdkafka_groups", profile.librdkafkaClients());
         return new Report(
                 seed,
                 verdict.violations(),

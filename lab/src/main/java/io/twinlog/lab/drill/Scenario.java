@@ -38,7 +38,6 @@ final class Scenario {
     private final Faults faults;
     private final Disasters disasters;
     private final Set<Site> imagedWithSuffix = EnumSet.noneOf(Site.class);
-    private final LinkPolicy policy;
     private final Load load;
     private final Consumer<String> narrator;
     private Optional<Step> regionLostBy = Optional.empty();
@@ -57,7 +56,6 @@ final class Scenario {
         this.sandbox = sandbox;
         this.faults = new Faults(sandbox, layout, addresses, seed);
         this.disasters = new Disasters(sandbox, layout, addresses, operator::fault, seed);
-        this.policy = new LinkPolicy(layout, operator.commands());
         this.load = load;
         this.narrator = narrator;
     }
@@ -77,7 +75,6 @@ final class Scenario {
         if (step != Step.REJOIN && regionLostBy.isEmpty()) {
             operator.awaitPromotable();
         }
-        policy.prepare(step, operator.writer());
         load.probe(true);
         Faults.sleep(PROBES_AHEAD_MS);
         switch (step) {
@@ -104,7 +101,6 @@ final class Scenario {
                         case FAILOVER_SILENT -> "Freezing every node of " + from + ".";
                         case FAILOVER_ISOLATED ->
                             "Cutting " + from + " off from the other sites, but not from its clients.";
-                        case FAILOVER_CUT -> "Cutting the line between the regions, then killing " + from + ".";
                         case FAILOVER_LAGGING ->
                             "Holding some brokers of " + from.other() + " back, then killing " + from + ".";
                         case FAILOVER_UNCLEAN -> "Making " + from + " elect replicas that are behind, then killing it.";
@@ -114,23 +110,13 @@ final class Scenario {
             operator.during("the loss of " + from, () -> disasters.loseRegion(step, from));
             regionLostBy = Optional.of(step);
         }
-        boolean automatic = policy.isAutomatic(step);
-        narrator.accept(
-                automatic
-                        ? "Nobody gives an order: waiting for the automatic failover, to " + from.other()
-                        : "twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
-        Flip flip = amidFault(step, () -> automatic ? operator.awaitFailover(step) : operator.flip(step));
+        narrator.accept("twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
+        Flip flip = amidFault(step, () -> operator.flip(step));
         narrator.accept("%s writes after %.1f s, with a cut offset for %d partitions. Clients follow by themselves."
                 .formatted(
                         flip.to(),
                         Clock.seconds(flip.endUs() - flip.startUs()),
                         flip.cuts().size()));
-        if (step.losesRegion() && layout.profile().policy().holds()) {
-            narrator.accept(
-                    flip.lossless()
-                            ? "Its report says lossless: the zero-loss topics kept all that was acknowledged."
-                            : "Its report does not say lossless.");
-        }
     }
 
     private void rejoin() {

@@ -2,6 +2,7 @@ package io.twinlog.lab.drill;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event;
 import io.twinlog.lab.drill.record.Event.Ended;
@@ -62,7 +63,8 @@ final class TrafficPlot {
                 && sent.acknowledged()
                 && Client.ownerOf(sent.id()).site().isEmpty()) {
             count(Work.WRITES, sent.doneUs());
-        } else if (event instanceof Read read && read.reader().role().isGroup()) {
+        } else if (event instanceof Read read
+                && (read.reader().role() == Role.GROUP || read.reader().role() == Role.LIGHT_GROUP)) {
             count(Work.READS, read.atUs());
         } else if (event instanceof Ended end && end.outcome() == Outcome.COMMITTED) {
             count(Work.COMMITS, end.doneUs());

@@ -32,7 +32,7 @@ class TrafficPlotTest {
             recorder.accept(new Sent(0, application.id(5), 0, 9, true, 3, 0, commandUs + 60 * SECOND_US));
             recorder.accept(new Sent(0, Role.DIRECT_PRODUCER.at(Site.EAST).id(1), 0, 9, true, 4, 0, commandUs));
         }
-        Flip flip = new Flip(Step.SWITCHOVER, Site.WEST, commandUs, commandUs + 1, Map.of(), Map.of(), Map.of(), true);
+        Flip flip = new Flip(Step.SWITCHOVER, Site.WEST, commandUs, commandUs + 1, Map.of(), Map.of(), Map.of());
 
         TrafficPlot plot = new TrafficPlot(List.of(flip), new RecordingFiles(dir), 1);
 

@@ -17,10 +17,7 @@ enum Client {
     LIBRDKAFKA(List.of()),
     KAFKA_PYTHON(List.of()),
     AIOKAFKA(List.of()),
-    KAFKAJS(List.of()),
-    SARAMA(List.of()),
-    FRANZ_GO(List.of()),
-    KAFKA_GO(List.of());
+    KAFKAJS(List.of());
 
     private static final Path ROOT = Path.of(System.getProperty("twinlog.root"));
     private static final Path MODULE = ROOT.resolve("system-tests");
@@ -30,55 +27,29 @@ enum Client {
 
     private static final Path NODE = MODULE.resolve("src/test/node");
 
-    /** A program that does what JavaApplication does, on the Go library that its first argument names. */
-    private static final String GO_PROGRAM = System.getProperty("goApplication", "");
-
     private final List<String> settings;
 
     Client(List<String> settings) {
         this.settings = settings;
     }
 
-    /** The script .ci/run installs those that are neither Java's nor Go's. */
+    /** The script .ci/run installs those that are not Java's. */
     boolean isInstalled() {
         return switch (this) {
             case LIBRDKAFKA -> Files.isExecutable(PYTHON);
             case KAFKA_PYTHON, AIOKAFKA -> Files.isExecutable(OLDER_PYTHON);
             case KAFKAJS -> Files.isDirectory(NODE.resolve("node_modules"));
-            case SARAMA, FRANZ_GO, KAFKA_GO -> !GO_PROGRAM.isEmpty();
             default -> true;
         };
     }
 
-    /** And transactions. */
-    boolean hasIdempotence() {
-        return this != KAFKA_GO;
-    }
-
-    /** How many things it does: commit, write to each partition of its events, and read from each of both topics. */
-    int activities() {
-        return hasIdempotence() ? 1 + 3 * JavaApplication.PARTITIONS : 2 * JavaApplication.PARTITIONS;
-    }
-
     boolean hasTransactionProtocol2() {
-        return this == JAVA || this == JAVA_CONSUMER_PROTOCOL || this == FRANZ_GO;
+        return this == JAVA || this == JAVA_CONSUMER_PROTOCOL;
     }
 
-    /** When a coordinator changes, the others may need a new producer, on stock Kafka too. */
+    /** When a coordinator changes, the others may need a new producer, or read again from their last commit, on stock Kafka too. */
     boolean followsItsCoordinator() {
         return this != KAFKAJS && this != KAFKA_PYTHON;
-    }
-
-    /**
-     * For how long it may have read records that it reads again when its coordinator moves; negative if it reads none again.
-     * {@link StockControl} shows those that go back to their last commit on stock Kafka. They commit every 5 s at least, and
-     * one commit may fail.
-     */
-    long mostRepeatedMs() {
-        return switch (this) {
-            case KAFKAJS, KAFKA_PYTHON, SARAMA, KAFKA_GO -> 10_000;
-            default -> -1;
-        };
     }
 
     String application() {
@@ -108,7 +79,6 @@ enum Client {
                                         .toString(),
                                 MODULE.resolve("target/older-clients/slf4j-api.jar")
                                         .toString()));
-                    case SARAMA, FRANZ_GO, KAFKA_GO -> List.of(GO_PROGRAM);
                     case JAVA, JAVA_CONSUMER_PROTOCOL -> java(System.getProperty("java.class.path"));
                 });
         command.addAll(List.of(application(), "bootstrap.servers=" + bootstrapServers));
@@ -128,11 +98,7 @@ enum Client {
     }
 
     private static List<String> java(String classPath) {
-        return java(classPath, JavaApplication.class.getName());
-    }
-
-    static List<String> java(String classPath, String mainClass) {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        return List.of(java, "-Xmx384m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classPath, mainClass);
+        Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+        return List.of(java.toString(), "-Xmx256m", "-cp", classPath, JavaApplication.class.getName());
     }
 }

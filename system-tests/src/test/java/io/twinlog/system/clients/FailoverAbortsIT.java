@@ -52,14 +52,11 @@ class FailoverAbortsIT {
     private static final String BEHIND = "behind";
     private static final String TRANSFERS = "transfers";
     private static final TopicPartition INPUT = new TopicPartition(TRANSFERS, 0);
-    private static final String SINK = "sink";
     private static final int OLDEST_END = 1;
-    private static final int OLD_END = 3;
 
     private Sandbox sandbox;
     private Transactors transactors;
     private String writer = EAST;
-    private TransactionDescription sinkHeld;
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
@@ -128,10 +125,8 @@ class FailoverAbortsIT {
     void aClientThatCannotTakeANewIdentityAbortsAndGoesOnWithItsOldOne() throws Exception {
         String id = "simple";
         transactors.start(id, 1);
-        transactors.start(SINK, 1);
         TransactionDescription held;
         try (Wire old = wire()) {
-            sinkHeld = old.describe(SINK);
             held = old.describe(id);
             for (String topic : List.of(AHEAD, BEHIND)) {
                 assertThat(old.begin(held, id, topic)).isEqualTo(Errors.NONE);
@@ -169,18 +164,8 @@ class FailoverAbortsIT {
         rejoin();
     }
 
-    /** As Flink does at each restart from a checkpoint. */
     @Test
     @Order(3)
-    void anOldJavaClientThatRepeatsARefusedCommitAndNeverAbortsIsFenced() {
-        try (Wire wire = new Wire(sandbox.cluster(writer).direct(), "3.4.0")) {
-            assertThat(wire.commit(sinkHeld, SINK, OLD_END)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
-            assertThat(wire.commit(sinkHeld, SINK, OLD_END)).isEqualTo(Errors.PRODUCER_FENCED);
-        }
-    }
-
-    @Test
-    @Order(4)
     void aZombieStaysFencedAlthoughTheStandbyWasAwayForLongerThanIdsLast() throws Exception {
         KafkaProducer<String, String> zombie = transactors.start("twice", 2);
         KafkaProducer<String, String> successor = transactors.start("twice", 2);
@@ -203,7 +188,7 @@ class FailoverAbortsIT {
     }
 
     @Test
-    @Order(5)
+    @Order(4)
     void anOldWriterWhoseLinkIsDeletedEndsItsTransactionsAsPlainKafkaDoes() {
         Map<String, Object> settings =
                 sandbox.clientSettings(sandbox.cluster(writer).direct());

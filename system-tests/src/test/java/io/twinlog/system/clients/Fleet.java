@@ -19,13 +19,9 @@ final class Fleet implements AutoCloseable {
     final Map<Client, Application> applications = new TreeMap<>();
 
     Fleet(Sandbox sandbox, Function<Client, List<String>> settings) throws Exception {
-        this(sandbox, sandbox.clients(), settings);
-    }
-
-    Fleet(Sandbox sandbox, String bootstrapServers, Function<Client, List<String>> settings) throws Exception {
         List<Client> clients =
                 Stream.of(Client.values()).filter(Client::isInstalled).toList();
-        try (Admin admin = Admin.create(sandbox.clientSettings(bootstrapServers))) {
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.clients()))) {
             admin.createTopics(clients.stream()
                             .flatMap(client ->
                                     Stream.of(client.application() + "-events", client.application() + "-transfers"))
@@ -35,7 +31,7 @@ final class Fleet implements AutoCloseable {
                     .get();
         }
         for (Client client : clients) {
-            applications.put(client, new Application(client, bootstrapServers, settings.apply(client), sandbox.dir()));
+            applications.put(client, new Application(client, sandbox.clients(), settings.apply(client), sandbox.dir()));
         }
     }
 

@@ -56,12 +56,12 @@ class FlipTimes {
         fleet.applications
                 .values()
                 .forEach(one ->
-                        assertThat(one.lines("failed")).as("%s", one.name).isEmpty());
+                        assertThat(one.lines("failed")).as("%s", one.client).isEmpty());
         Thread.sleep(Math.max(0, start + WATCHED.toMillis() - System.currentTimeMillis()));
         for (Application application : fleet.applications.values()) {
             System.out.printf(
                     "  %-24s longest gap, ms: writes %5d, commits %5d, reads %5d; aborts %d; metadata requests %s%n",
-                    application.name,
+                    application.client,
                     longestGap(application.lines("sent"), start),
                     longestGap(application.lines("committed"), start),
                     longestGap(application.lines("read"), start),

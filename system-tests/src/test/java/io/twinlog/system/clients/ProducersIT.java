@@ -322,9 +322,6 @@ class ProducersIT {
         assertAbortsAndGoesOn(sleeper, "sleeper after");
         assertThat(west.commit(committing.get("survived-5"), "survived-5", 5)).isEqualTo(Errors.NONE);
         assertThat(west.commit(committing.get("lost"), "lost", 5)).isNotEqualTo(Errors.NONE);
-        // This one wrote after the failover, and the switchover lost nothing.
-        assertThat(west.produceUntilAnswered(SEQUENCES, GAPPED, 4).errorCode())
-                .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
         assertThat(west.produceUntilAnswered(SEQUENCES, GAPPED_LATER, 2).baseOffset())
                 .isEqualTo(3);
         assertThat(transfers(WEST, "sleeper after")).doesNotContain("zombie", "lost", "second half");

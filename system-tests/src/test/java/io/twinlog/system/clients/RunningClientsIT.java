@@ -1,6 +1,7 @@
 package io.twinlog.system.clients;
 
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
+import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,8 +9,6 @@ import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.system.clients.Application.Line;
-import io.twinlog.system.clients.Application.Repeat;
-import io.twinlog.system.clients.MainJob.Outage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,10 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,39 +32,81 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The client matrix. Unmodified applications with default settings run through the {@link MainJob} without lag, and then
- * with it. The clusters have the same node IDs, which is the harder case.
+ * Unmodified applications with default settings run through a switchover, a failover that loses records, and a
+ * failback. The clusters have the same node IDs, which is the harder case.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RunningClientsIT {
-    private static final Duration LIMIT = Duration.ofSeconds(60);
-
     private Sandbox sandbox;
     private Fleet fleet;
-    private Frameworks frameworks;
-    private MainJob job;
+    private long lineCutMs;
+    private long killedMs;
+    private long failbackMs;
+    private final Set<Client> committing = new HashSet<>();
     private final Map<String, List<Stored>> logs = new HashMap<>();
 
     @BeforeAll
-    void flip(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+    void flipThreeTimes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         sandbox = Sandbox.up(dir, new SandboxOptions().sameNodeIds().rttMs(20));
         fleet = new Fleet(sandbox, client -> List.of());
-        frameworks = new Frameworks(sandbox);
-        job = new MainJob(sandbox, fleet, frameworks);
-        job.awaitWork(EAST);
-        job.run(false);
-        job.run(true);
-        logs.put(Framework.INPUT, readAll(Framework.INPUT));
+        fleet.awaitWork();
+        sandbox.awaitPromotable(WEST);
+        sandbox.twinlog(WEST, "switchover");
+        fleet.awaitWork();
+
+        sandbox.awaitPromotable(EAST);
+        lineCutMs = System.currentTimeMillis();
+        sandbox.cut(WEST, EAST);
+        fleet.awaitWork();
+        fleet.awaitWork();
+        sandbox.kill(WEST);
+        killedMs = System.currentTimeMillis();
+        sandbox.twinlog(EAST, "failover");
+        fleet.awaitWork();
+
+        sandbox.heal(WEST);
+        noteStoredCommits();
+        sandbox.start(WEST);
+        sandbox.twinlog(WEST, "rejoin");
+        failbackMs = System.currentTimeMillis();
+        sandbox.twinlog(WEST, "switchover");
+        fleet.awaitWork();
         for (Application application : fleet.applications.values()) {
-            List.of(application.events(), application.transfers()).forEach(topic -> logs.put(topic, readAll(topic)));
+            for (String topic : List.of(application.events(), application.transfers())) {
+                logs.put(topic, Stored.readAll(sandbox.west().direct(), topic));
+            }
         }
     }
 
-    @AfterAll
-    void stop() {
-        Optional.ofNullable(frameworks).ifPresent(Frameworks::close);
-        Optional.ofNullable(fleet).ifPresent(Fleet::close);
-        Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
+    /** Which groups come to have a stored commit beyond what they had read just after the failover. */
+    private void noteStoredCommits() {
+        long failedOverMs = System.currentTimeMillis();
+        fleet.awaitWork();
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            Await.within(Duration.ofSeconds(30), () -> {
+                fleet.applications.values().stream()
+                        .filter(application -> hasCommittedSince(admin, application, failedOverMs))
+                        .forEach(application -> committing.add(application.client));
+                return committing.size() == fleet.applications.size();
+            });
+        }
+    }
+
+    private static boolean hasCommittedSince(Admin admin, Application application, long timeMs) {
+        Map<TopicPartition, Long> firstRead = application.lines("read").stream()
+                .filter(line -> line.timeMs() > timeMs)
+                .map(Line::stored)
+                .collect(Collectors.toMap(
+                        read -> new TopicPartition(read.topic(), read.partition()), Stored::offset, Math::min));
+        var stored = admin.listConsumerGroupOffsets(application.client.application())
+                .partitionsToOffsetAndMetadata()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        return !firstRead.isEmpty()
+                && firstRead.entrySet().stream()
+                        .allMatch(read -> stored.containsKey(read.getKey())
+                                && stored.get(read.getKey()).offset() > read.getValue());
     }
 
     @ParameterizedTest
@@ -78,22 +119,21 @@ class RunningClientsIT {
     @EnumSource
     void noSwitchoverAbortsATransaction(Client client) {
         Application application = application(client);
+        int mostUnknown = client.followsItsCoordinator() ? 0 : 1;
 
-        assertThat(application.lines("aborted")).allMatch(this::followsAFailover);
-        Map<Long, List<Line>> unknown = application.lines("unknown").stream()
-                .filter(line -> !followsAFailover(line))
-                .collect(Collectors.groupingBy(job::switchoversBefore));
-        assertThat(unknown).doesNotContainKey(0L);
-        assertThat(unknown.values()).allMatch(lines -> !client.followsItsCoordinator() && lines.size() == 1);
+        assertThat(application.lines("aborted")).allMatch(this::followsTheFailover);
+        assertThat(application.lines("unknown"))
+                .filteredOn(line -> line.timeMs() <= killedMs)
+                .hasSizeLessThanOrEqualTo(mostUnknown);
+        assertThat(application.lines("unknown"))
+                .filteredOn(line -> line.timeMs() >= failbackMs)
+                .hasSizeLessThanOrEqualTo(mostUnknown);
     }
 
     @ParameterizedTest
     @EnumSource
     void commitsAfterAFailoverAreStored(Client client) {
-        application(client);
-        assertThat(job.outages)
-                .hasSize(2)
-                .allMatch(outage -> outage.committing().contains(client));
+        assertThat(committing).contains(application(client).client);
     }
 
     @Test
@@ -105,9 +145,15 @@ class RunningClientsIT {
                 .noneMatch(problem -> problem.path("text").asText().matches(".*(java 4\\.|confluent|librdkafka).*"));
     }
 
+    @AfterAll
+    void stop() {
+        Optional.ofNullable(fleet).ifPresent(Fleet::close);
+        Optional.ofNullable(sandbox).ifPresent(Sandbox::close);
+    }
+
     @ParameterizedTest
     @EnumSource
-    void aProducerLosesOnlyWhatAFailoverCutOffAndIfIdempotentRepeatsNothing(Client client) {
+    void anIdempotentProducerLosesOnlyWhatTheFailoverCutOffAndRepeatsNothing(Client client) {
         Application application = application(client);
         List<Stored> log = logs.get(application.events());
         long last = lastInEveryPartition(log);
@@ -116,189 +162,77 @@ class RunningClientsIT {
                 .filter(line -> line.stored().number() <= last && !kept.contains(line.stored()))
                 .toList();
 
-        // A library may report acknowledgements late. They are the old writer's if they go on from one of its lost
-        // ones.
-        Set<Stored> nextOnOldWriter = new HashSet<>();
-        assertThat(lost).isNotEmpty();
-        for (Line line : lost) {
-            Stored at = line.stored();
-            assertThat(wasAtRisk(line) || nextOnOldWriter.contains(at))
-                    .as("%s was lost", line)
-                    .isTrue();
-            nextOnOldWriter.add(new Stored(at.topic(), at.partition(), at.offset() + 1, "" + (at.number() + 1)));
-        }
-        if (client.hasIdempotence()) {
-            numbersByPartition(log)
-                    .forEach(numbers -> assertThat(numbers).isSorted().doesNotHaveDuplicates());
-        }
+        assertThat(lost).isNotEmpty().allMatch(line -> wasAtRisk(line.timeMs()));
+        numbersByPartition(log)
+                .forEach(numbers -> assertThat(numbers).isSorted().doesNotHaveDuplicates());
     }
 
     @ParameterizedTest
-    @EnumSource(names = "KAFKA_GO", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource
     void eachTransactionIsWholeAndEndedAsItsProducerWasTold(Client client) {
         Application application = application(client);
         List<Stored> log = logs.get(application.transfers());
         long last = lastInEveryPartition(log);
-        List<List<Long>> partitions = numbersByPartition(log, last);
-        Set<Long> visible = new HashSet<>(partitions.get(0));
+        List<List<Long>> partitions = numbersByPartition(log).stream()
+                .map(numbers ->
+                        numbers.stream().filter(number -> number <= last).toList())
+                .toList();
+        List<Long> visible = partitions.get(0);
 
-        assertThat(partitions).hasSize(JavaApplication.PARTITIONS).containsOnly(partitions.get(0));
-        assertThat(partitions.get(0)).isSorted().doesNotHaveDuplicates();
-        for (Outage outage : job.outages) {
-            assertThat(application.lines("aborted", "unknown")).anyMatch(outage.aftermath()::holds);
-            assertThat(application.lines("unknown"))
-                    .filteredOn(outage.aftermath()::holds)
-                    .hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
-        }
-        assertThat(application.lines("aborted")).noneMatch(line -> visible.contains(line.number()));
+        assertThat(partitions).hasSize(JavaApplication.PARTITIONS).containsOnly(visible);
+        assertThat(visible).isSorted().doesNotHaveDuplicates();
+        assertThat(application.lines("aborted", "unknown")).isNotEmpty();
+        assertThat(application.lines("unknown"))
+                .filteredOn(this::followsTheFailover)
+                .hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
+        assertThat(application.lines("aborted")).noneMatch(line -> visible.contains(number(line)));
         assertThat(application.lines("committed"))
-                .filteredOn(line -> line.number() <= last && !visible.contains(line.number()))
-                .allMatch(this::wasAtRisk);
+                .filteredOn(line -> number(line) <= last && !visible.contains(number(line)))
+                .allMatch(line -> line.timeMs() < killedMs);
     }
 
     @ParameterizedTest
     @EnumSource
-    void aConsumerSkipsNothingAndAtASwitchoverRepeatsAtMostTwoCommitIntervals(Client client) {
+    void aConsumerSkipsNothingAndReadsNothingAgainAtASwitchover(Client client) {
         Application application = application(client);
         List<Stored> log = new ArrayList<>(logs.get(application.events()));
         log.addAll(logs.get(application.transfers()));
-        awaitRead(application, log);
-
-        List<Repeat> repeats = application.repeats().stream()
-                .filter(repeat -> !followsAFailover(repeat.line()))
-                .toList();
-        System.out.printf(
-                "%s read %d records again at switchovers, from up to %d ms of reading%n",
-                client,
-                repeats.size(),
-                repeats.stream().mapToLong(Repeat::ageMs).max().orElse(0));
-        assertThat(repeats).allMatch(repeat -> repeat.ageMs() <= client.mostRepeatedMs());
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void noFrameworkFailsOrIsStuckAndNoSwitchoverRestartsIt(Framework framework) {
-        Application application = frameworks.applications.get(framework);
-
-        assertThat(application.lines("failed")).isEmpty();
-        assertThat(application.lines("restarted")).allMatch(this::followsAFailover);
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"STREAMS_EXACTLY_ONCE", "SPRING"})
-    void anExactlyOncePipelineHasOneResultOfEachSurvivingInput(Framework framework) {
-        long last = lastInEveryPartition(logs.get(Framework.INPUT));
-        List<Stored> results = awaitResults(framework, last);
-
-        assertThat(results.stream().filter(result -> result.number() <= last).count())
-                .isEqualTo(inputsUpTo(last).size());
-    }
-
-    @Test
-    void anAtLeastOncePipelineHasAResultOfEachSurvivingInput() {
-        awaitResults(Framework.STREAMS_AT_LEAST_ONCE, lastInEveryPartition(logs.get(Framework.INPUT)));
-    }
-
-    /** Flink's lost transactions were replayed, so they are out of order. */
-    @ParameterizedTest
-    @EnumSource(names = {"CONNECT", "FLINK"})
-    void anExactlyOnceSourceHasStoredEachNumberOnce(Framework framework) {
-        List<Stored> log = readAll(framework.application());
-        long last = lastInEveryPartition(log);
-
-        assertThat(numbersByPartition(log, last))
-                .hasSize(JavaApplication.PARTITIONS)
-                .allSatisfy(numbers -> assertThat(numbers)
-                        .containsExactlyInAnyOrderElementsOf(
-                                LongStream.rangeClosed(0, last).boxed().toList()));
-    }
-
-    @Test
-    void theFailoversDidTakeFlinksTransactionsAndConnectsConfigTopic() {
-        assertThat(job.outages.get(1).replayed()).isNotEmpty();
-        for (Outage outage : job.outages) {
-            assertThat(frameworks.applications.get(Framework.CONNECT).lines("refused"))
-                    .anyMatch(outage.aftermath()::holds);
-            assertThat(frameworks.applications.get(Framework.FLINK).lines("restarted"))
-                    .anyMatch(outage.aftermath()::holds);
-        }
-    }
-
-    /** It starts from the log's end. */
-    @Test
-    void aShareConsumerSkipsNothing() {
-        Application application = frameworks.applications.get(Framework.SHARE_CONSUMER);
-        Map<Integer, Long> starts = application.lines("read").stream()
-                .map(Line::stored)
-                .collect(Collectors.toMap(Stored::partition, Stored::offset, (first, later) -> first));
-
-        awaitRead(
-                application,
-                logs.get(Framework.INPUT).stream()
-                        .filter(record -> record.offset() >= starts.get(record.partition()))
-                        .toList());
-    }
-
-    private static void awaitRead(Application application, List<Stored> log) {
-        Supplier<List<Stored>> unread = () -> {
-            Set<Stored> read =
-                    application.lines("read").stream().map(Line::stored).collect(Collectors.toSet());
-            return log.stream().filter(record -> !read.contains(record)).toList();
+        Supplier<Set<Stored>> unread = () -> {
+            Set<Stored> left = new HashSet<>(log);
+            application.lines("read").forEach(line -> left.remove(line.stored()));
+            return left;
         };
-        Await.until(
-                Duration.ofSeconds(30),
-                () -> unread.get().isEmpty(),
-                () -> application.name + " never read " + unread.get().size() + ", such as "
-                        + unread.get().stream().limit(20).toList());
-    }
+        Await.until(Duration.ofSeconds(30), () -> unread.get().isEmpty(), () -> "never read: " + unread.get());
 
-    /** Fails unless each input up to the last comes to have a result. A repartition topic changes their order. */
-    private List<Stored> awaitResults(Framework framework, long last) {
-        Supplier<List<Stored>> without = () -> {
-            Set<String> made = readAll(framework.application()).stream()
-                    .map(result -> result.partition() + " " + result.value())
-                    .collect(Collectors.toSet());
-            return inputsUpTo(last).stream()
-                    .filter(input -> !made.contains(input.partition() + " " + input.value()))
-                    .limit(20)
-                    .toList();
-        };
-        Await.until(LIMIT, () -> without.get().isEmpty(), () -> framework + " made no result of " + without.get());
-        return readAll(framework.application());
-    }
-
-    private List<Stored> inputsUpTo(long last) {
-        return logs.get(Framework.INPUT).stream()
-                .filter(input -> input.number() <= last)
-                .toList();
-    }
-
-    private List<Stored> readAll(String topic) {
-        return Stored.readAll(sandbox.east().direct(), topic);
+        Set<Stored> seen = new HashSet<>();
+        assertThat(application.lines("read"))
+                .filteredOn(line -> !seen.add(line.stored()) && client.followsItsCoordinator())
+                .allMatch(line -> line.timeMs() > lineCutMs && line.timeMs() < failbackMs);
     }
 
     private Application application(Client client) {
-        assumeTrue(client.isInstalled(), "run .ci/run once, or for Go give -DgoApplication");
+        assumeTrue(client.isInstalled(), "run .ci/run once to install this library");
         return fleet.applications.get(client);
     }
 
-    private boolean wasAtRisk(Line line) {
-        return job.outages.stream().anyMatch(outage -> outage.atRisk().holds(line));
+    /** What was acknowledged just before the line was cut may not have crossed it. */
+    private boolean wasAtRisk(long timeMs) {
+        return timeMs > lineCutMs - Duration.ofSeconds(10).toMillis()
+                && timeMs < killedMs + Duration.ofSeconds(1).toMillis();
     }
 
-    private boolean followsAFailover(Line line) {
-        return job.outages.stream().anyMatch(outage -> outage.aftermath().holds(line));
+    private boolean followsTheFailover(Line line) {
+        return line.timeMs() > killedMs && line.timeMs() < failbackMs;
+    }
+
+    private static long number(Line line) {
+        return Long.parseLong(line.words().get(0));
     }
 
     private static List<List<Long>> numbersByPartition(List<Stored> log) {
-        return numbersByPartition(log, Long.MAX_VALUE);
-    }
-
-    private static List<List<Long>> numbersByPartition(List<Stored> log, long last) {
         return List.copyOf(log.stream()
-                .filter(record -> record.number() <= last)
                 .collect(Collectors.groupingBy(
-                        Stored::partition, TreeMap::new, Collectors.mapping(Stored::number, Collectors.toList())))
+                        Stored::partition, Collectors.mapping(Stored::number, Collectors.toList())))
                 .values());
     }
 

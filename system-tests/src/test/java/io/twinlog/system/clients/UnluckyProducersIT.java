@@ -282,12 +282,6 @@ class UnluckyProducersIT {
         assertThatThrownBy(() -> send(zombie, TRANSFERS, "zombie again")).isInstanceOf(KafkaException.class);
         assertThatThrownBy(zombie::abortTransaction).isInstanceOf(ProducerFencedException.class);
         assertThat(awaitTransfer(EAST, "successor")).doesNotContain("zombie again");
-        assertThat(sandbox.run(EAST, "check").json().path("problems"))
-                .filteredOn(problem -> problem.path("code").asText().equals("late-take-over"))
-                .hasSize(1);
-        assertThat(sandbox.twinlog(EAST, "history").path("events"))
-                .filteredOn(event -> event.path("kind").asText().equals("late-take-over"))
-                .hasSize(1);
     }
 
     @Test

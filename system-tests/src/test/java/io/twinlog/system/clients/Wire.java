@@ -49,7 +49,6 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.AppInfoParser;
 
 /** Sends single requests to one cluster, for what a client library does only when its timing is just so. */
 final class Wire implements AutoCloseable {
@@ -61,19 +60,15 @@ final class Wire implements AutoCloseable {
     private final Admin admin;
     private final Map<Endpoint, KafkaConnection> connections = new HashMap<>();
 
-    /** The release of the Java client that it claims to be; null if it gives no name. */
-    private final String javaRelease;
+    /** Whether it gives the Java client's name, and not none. */
+    private final boolean java;
 
     Wire(String directListeners) {
         this(directListeners, false);
     }
 
     Wire(String directListeners, boolean java) {
-        this(directListeners, java ? AppInfoParser.getVersion() : null);
-    }
-
-    Wire(String directListeners, String javaRelease) {
-        this.javaRelease = javaRelease;
+        this.java = java;
         admin = Admin.create(Map.of("bootstrap.servers", directListeners));
     }
 
@@ -331,10 +326,8 @@ final class Wire implements AutoCloseable {
 
     private KafkaConnection connect(Endpoint to) {
         KafkaConnection connection = KafkaConnection.open(to, Dialer.of(Map::of), TIMEOUT);
-        if (javaRelease != null) {
-            ApiVersionsRequest hello = new ApiVersionsRequest.Builder().build((short) 3);
-            hello.data().setClientSoftwareVersion(javaRelease);
-            connection.exchange(hello, TIMEOUT);
+        if (java) {
+            connection.exchange(new ApiVersionsRequest.Builder().build((short) 3), TIMEOUT);
         }
         return connection;
     }

@@ -32,7 +32,6 @@ public final class Checker {
         TransactionCheck transactions = new TransactionCheck(evidence);
         CrossingCheck crossing = new CrossingCheck(evidence);
         CompactionCheck compaction = new CompactionCheck(evidence, transactions);
-        LosslessCheck lossless = new LosslessCheck(evidence, transactions);
         List<Check> checks = List.of(
                 new WriteCheck(evidence),
                 new CopyCheck(evidence),
@@ -45,7 +44,6 @@ public final class Checker {
                 compaction,
                 new PipelineCheck(evidence),
                 new ExpiryCheck(evidence),
-                lossless,
                 flipTimes,
                 steady);
         LongAdder unread = new LongAdder();
@@ -79,7 +77,6 @@ public final class Checker {
         Map<String, Number> figures = flipFigures(timeline, flips);
         steady.addTo(figures);
         compaction.addTo(figures);
-        lossless.addTo(figures);
         if (crossing.inDoubt() > 0) {
             figures.put("commits_in_doubt", crossing.inDoubt());
         }

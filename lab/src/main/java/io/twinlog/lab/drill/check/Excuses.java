@@ -97,15 +97,10 @@ final class Excuses {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /**
-     * Whether a failover may have lost or clamped this commit before the record was read.
-     *
-     * @param held whether the group's commits wait for the standby
-     */
-    boolean commitUndone(Committed commit, Read read, boolean held) {
+    /** Whether a failover may have lost or clamped this commit before the record was read. */
+    boolean commitUndone(Committed commit, Read read) {
         return timeline.flips().stream()
                 .filter(flip -> flip.failover() && flip.startUs() < read.atUs())
-                .filter(flip -> !(held && flip.lossless()) || pastCut(flip, read.partition(), read.offset()))
                 .anyMatch(flip -> pastCut(flip, read.partition(), read.offset())
                         ? commit.sentUs() - BUFFERED_US < flip.endUs()
                         : commit.sentUs() < flip.endUs() && commit.doneUs() > mirroredUntilUs(flip));

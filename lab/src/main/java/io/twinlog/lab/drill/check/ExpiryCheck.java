@@ -39,17 +39,6 @@ record ExpiryCheck(Evidence evidence) implements Check {
         }
     }
 
-    /** Only the purged topic has no partition number. */
-    @Override
-    public void conclude() {
-        evidence.general(OutOfRange.class)
-                .forEach(reset -> evidence.findings()
-                        .add(
-                                Rule.PURGE_FOLLOWS_COMMIT,
-                                reset.reader() + " found " + Clock.format(reset.atUs()) + " its committed offset at "
-                                        + reset.offset() + ", and the records deleted up to " + reset.logStart()));
-    }
-
     private void judgeGap(PartitionHistory partition, OutOfRange reset, String told) {
         List<Sent> gone = partition.sent.values().stream()
                 .filter(sent -> sent.acknowledged() && reset.expired(sent.offset()) && sent.sentUs() < reset.atUs())

@@ -29,8 +29,6 @@ final class FlipTimes implements Check {
         final Map<Integer, Long> firstWriteUs = new ConcurrentHashMap<>();
         final Map<Integer, Client> firstWriter = new ConcurrentHashMap<>();
         final Map<Client, Long> firstReadUs = new ConcurrentHashMap<>();
-        /** The librdkafka groups that got past the cut. They stay behind on purpose, and so are not timed. */
-        final Set<Client> caughtUp = ConcurrentHashMap.newKeySet();
         /** By transaction, when the new writer first acknowledged a record of it. */
         final Map<Long, Long> transactionUs = new ConcurrentHashMap<>();
 
@@ -105,12 +103,6 @@ final class FlipTimes implements Check {
                                 Excuses.pastCut(flip, partition.number, read.offset()) && partition.log.holds(read))
                         .findFirst()
                         .ifPresent(read -> tally.firstReadUs.merge(reader, read.atUs(), Math::min));
-            } else if (reader.role() == Role.LIBRDKAFKA_GROUP
-                    && reads.stream()
-                            .anyMatch(read -> read.atUs() > flip.startUs()
-                                    && Excuses.pastCut(flip, partition.number, read.offset())
-                                    && partition.log.holds(read))) {
-                tally.caughtUp.add(reader);
             }
         });
     }
@@ -126,7 +118,7 @@ final class FlipTimes implements Check {
                     .forEach(partition -> evidence.findings()
                             .add(Rule.CLIENTS_RESUME, layout.name(partition) + " acknowledged nothing after " + flip));
             layout.groups().stream()
-                    .filter(group -> !tally.firstReadUs.containsKey(group) && !tally.caughtUp.contains(group))
+                    .filter(group -> !tally.firstReadUs.containsKey(group))
                     .forEach(group ->
                             evidence.findings().add(Rule.CLIENTS_RESUME, group + " read nothing new after " + flip));
             requireCommits(evidence.timeline().flips().get(i));

@@ -141,9 +141,7 @@ final class GroupCheck implements Check {
         partition.commits.getOrDefault(read.reader(), List.of()).stream()
                 .filter(commit -> commit.doneUs() < read.atUs())
                 .filter(commit -> commit.offset() <= read.offset()
-                        || !(excuses.commitUndone(
-                                        commit, read, evidence.layout().zeroLoss(read.reader()))
-                                || partition.tears.undone(commit, read)))
+                        || !(excuses.commitUndone(commit, read) || partition.tears.undone(commit, read)))
                 .max(Comparator.comparingLong(Committed::sentUs))
                 .filter(commit -> commit.offset() > read.offset()
                         && !startedOver(partition, commit, read, previousUs)

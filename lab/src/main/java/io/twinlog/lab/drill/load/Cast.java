@@ -25,9 +25,6 @@ record Cast(Stage stage, Shard shard) {
         chunks(clients(Role.LIGHT_PRODUCER, profile.stockProducers(), profile.producers()), LIGHT_PRODUCERS_A_THREAD)
                 .forEach(some -> workers.add(new LightProducers(stage, some)));
         clients(Role.TRANSACTOR, 0, profile.openTransactions()).forEach(c -> workers.add(new Transactor(stage, c)));
-        clients(Role.LIBRDKAFKA_PRODUCER, 0, profile.librdkafkaClients())
-                .forEach(c -> workers.add(new LibrdkafkaProducer(stage, c)));
-        clients(Role.PURGER, 0, profile.purges() ? 1 : 0).forEach(c -> workers.add(new Purger(stage)));
         topicSets(topic -> true)
                 .forEach(topics -> workers.add(new Prober(stage, new Client(Role.PROBE, topics[0]), topics)));
         if (shard.owns(0)) {
@@ -50,8 +47,6 @@ record Cast(Stage stage, Shard shard) {
         Profile profile = stage.layout.profile();
         List<Worker> workers = directReaders(Role.WATCHER, Role.COMMITTED_WATCHER);
         clients(Role.GROUP, 0, profile.stockGroups()).forEach(c -> workers.add(new StockGroup(stage, c)));
-        clients(Role.LIBRDKAFKA_GROUP, 0, profile.librdkafkaClients())
-                .forEach(c -> workers.add(new LibrdkafkaGroup(stage, c)));
         chunks(clients(Role.LIGHT_GROUP, profile.stockGroups(), profile.groups()), LIGHT_GROUPS_A_THREAD)
                 .forEach(some -> workers.add(new LightGroups(stage, some)));
         return workers;

@@ -83,9 +83,7 @@ final class StockGroup extends Worker {
                     unanswered++;
                     OffsetCommitCallback note = (offsets, error) -> noteCommit(offsets, error, nowUs);
                     if (client.habit() == Client.Habit.COMMITS_WITHOUT_EPOCHS) {
-                        // On the consumer protocol, a failed commit's callback is not given its offsets.
-                        Map<TopicPartition, OffsetAndMetadata> sent = Map.copyOf(processed);
-                        consumer.commitAsync(sent, (offsets, error) -> note.onComplete(sent, error));
+                        consumer.commitAsync(Map.copyOf(processed), note);
                         processed.clear();
                     } else {
                         consumer.commitAsync(note);

@@ -5,7 +5,6 @@ import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -61,11 +60,7 @@ public final class Topics {
         List<NewTopic> topics = IntStream.range(0, layout.profile().topics())
                 .mapToObj(topic -> new NewTopic(layout.topicName(topic), layout.width(), REPLICAS)
                         .configs(layout.compacted(topic) ? COMPACTED : settings))
-                .collect(Collectors.toCollection(ArrayList::new));
-        if (layout.profile().purges()) {
-            topics.add(new NewTopic(layout.purgedTopic(), Purger.PARTITIONS, REPLICAS)
-                    .configs(Map.of("min.insync.replicas", "2")));
-        }
+                .toList();
         try (Admin admin = Admin.create(addresses.settingsFor(addresses.east()))) {
             int step = Math.max(1, PARTITIONS_A_REQUEST / layout.width());
             for (int from = 0; from < topics.size(); from += step) {

@@ -29,15 +29,7 @@ public record Client(Role role, int index) {
         COMMITTED_SCANNER,
         /** Stands for one cluster's quarantine export. */
         QUARANTINE,
-        PLAIN_PIPELINE,
-        LIBRDKAFKA_PRODUCER,
-        LIBRDKAFKA_GROUP,
-        PURGER;
-
-        /** Whether it is a group whose reads and commits are checked. */
-        public boolean isGroup() {
-            return this == GROUP || this == LIGHT_GROUP || this == LIBRDKAFKA_GROUP;
-        }
+        PLAIN_PIPELINE;
 
         public Client at(Site site) {
             return new Client(this, site.ordinal());

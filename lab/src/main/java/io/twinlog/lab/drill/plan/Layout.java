@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -61,11 +60,6 @@ public final class Layout {
         return names.get(topic);
     }
 
-    /** It has no number, since its records do not stay for the checker to read. */
-    public String purgedTopic() {
-        return profile.prefix() + "-purged";
-    }
-
     public List<String> topicNames() {
         return List.copyOf(names);
     }
@@ -102,16 +96,6 @@ public final class Layout {
         return profile.compacted() && topic == COMPACTED_TOPIC;
     }
 
-    /** Every other topic, so that transactions, groups and connections mix both kinds. */
-    public boolean zeroLoss(int topic) {
-        return profile.policy().holds() && topic % 2 == 0;
-    }
-
-    /** Whether a group's offset commits are held. */
-    public boolean zeroLoss(Client group) {
-        return profile.policy().holds() && group.role() == Role.GROUP && group.index() % 2 == 0;
-    }
-
     public int[] compactedTopics() {
         return IntStream.range(COMPACTED_TOPIC, firstLedger).toArray();
     }
@@ -137,7 +121,7 @@ public final class Layout {
     }
 
     public IntStream partitionsOf(Client group) {
-        if (group.role() != Role.LIGHT_GROUP) {
+        if (group.role() == Role.GROUP) {
             return Arrays.stream(topicsOfGroup(group.index())).flatMap(this::partitionsOf);
         }
         int first = firstPlain * width();
@@ -148,12 +132,8 @@ public final class Layout {
     }
 
     public List<Client> groups() {
-        return Stream.concat(
-                        IntStream.range(0, profile.groups())
-                                .mapToObj(
-                                        i -> new Client(i < profile.stockGroups() ? Role.GROUP : Role.LIGHT_GROUP, i)),
-                        IntStream.range(0, profile.librdkafkaClients())
-                                .mapToObj(i -> new Client(Role.LIBRDKAFKA_GROUP, i)))
+        return IntStream.range(0, profile.groups())
+                .mapToObj(i -> new Client(i < profile.stockGroups() ? Role.GROUP : Role.LIGHT_GROUP, i))
                 .toList();
     }
 

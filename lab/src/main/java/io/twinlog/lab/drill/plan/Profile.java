@@ -11,7 +11,6 @@ import java.util.Map;
  * @param openTransactions further stock producers, each of which always has a transaction open
  * @param faultKinds those to draw from, or none for all that the sandbox allows
  * @param faultMoments those to draw from, or none for all
- * @param librdkafkaPython a Python that has confluent_kafka, or empty for no librdkafka clients
  * @param retentionS zero to keep every record, and scan both clusters at the end
  */
 public record Profile(
@@ -45,17 +44,12 @@ public record Profile(
         List<FaultKind> faultKinds,
         List<Moment> faultMoments,
         String libfaketime,
-        String librdkafkaPython,
-        boolean purge,
         boolean compacted,
         boolean watchGrowth,
         boolean shortTimeouts,
-        Policy policy,
         List<String> jvmOptions,
         Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
-
-    private static final int LIBRDKAFKA_CLIENTS = 4;
 
     public Profile {
         require(brokers >= 3, "brokers must be at least 3, for three replicas");
@@ -79,10 +73,6 @@ public record Profile(
                 controllers >= 3 || !faultKinds.contains(FaultKind.WIPE_CONTROLLER),
                 "wipe-controller needs three controllers");
         require(!libfaketime.isEmpty() || !faultKinds.contains(FaultKind.JUMP_CLOCK), "jump-clock needs libfaketime");
-        require(!secured || librdkafkaPython.isEmpty(), "librdkafka_python needs secured = false");
-        require(
-                policy.holds() || policy.automatic() != Policy.Automatic.LOSSLESS,
-                "auto_failover = lossless needs zero_loss");
         boolean away = false;
         for (Step step : steps) {
             require(
@@ -90,16 +80,6 @@ public record Profile(
                     "in steps, each failover needs a rejoin after it before anything else, and each rejoin a failover");
             away = step == Step.FAULT ? away : step.losesRegion();
         }
-    }
-
-    /** As many producers as groups. */
-    public int librdkafkaClients() {
-        return librdkafkaPython.isEmpty() ? 0 : LIBRDKAFKA_CLIENTS;
-    }
-
-    /** A secured sandbox's application may delete nothing. */
-    public boolean purges() {
-        return purge && !secured;
     }
 
     public boolean shortRetention() {

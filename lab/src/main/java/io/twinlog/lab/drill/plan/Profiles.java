@@ -28,10 +28,6 @@ public final class Profiles {
             "chaos",
             "chaos-small",
             "chaos-short",
-            "zero-loss",
-            "zero-loss-degrading",
-            "chaos-zero-loss",
-            "chaos-degrading",
             "fifty-flips",
             "torn",
             "power-loss",
@@ -184,14 +180,9 @@ public final class Profiles {
                         .map(name -> constant("fault moment", name, Moment.values()))
                         .toList(),
                 values.getOrDefault("libfaketime", ""),
-                values.getOrDefault("librdkafka_python", ""),
-                flag("purge"),
                 flag("compacted"),
                 flag("watch_growth"),
                 flag("short_timeouts"),
-                new Policy(
-                        constant("zero_loss value", word("zero_loss"), Policy.ZeroLoss.values()),
-                        constant("auto_failover value", word("auto_failover"), Policy.Automatic.values())),
                 Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
                         .filter(option -> !option.isEmpty())
                         .toList(),

@@ -15,8 +15,6 @@ public enum Step {
     FAILOVER_SILENT,
     /** Cuts the writer off from the other sites, while clients still reach it. */
     FAILOVER_ISOLATED,
-    /** Cuts the line between the regions, and some seconds later kills the writer or cuts its power. */
-    FAILOVER_CUT,
     /** Holds some standby brokers back, then kills the writer. */
     FAILOVER_LAGGING,
     /** Makes the writer elect uncleanly, and kills it before the standby has heard of that or just after. */

@@ -24,7 +24,6 @@ public record Timeline(
      * @param cuts the reported cut offset of each partition
      * @param aborted by partition, the first offset of each transaction reported as aborted at the cut
      * @param dropped what the new writer had received past the cut, and says that it quarantined
-     * @param lossless as the report has it
      */
     public record Flip(
             Step step,
@@ -33,8 +32,7 @@ public record Timeline(
             long endUs,
             Map<Integer, Long> cuts,
             Map<Integer, Set<Long>> aborted,
-            Map<Integer, Suffix> dropped,
-            boolean lossless) {
+            Map<Integer, Suffix> dropped) {
         public Site from() {
             return to.other();
         }

@@ -44,10 +44,7 @@ final class Connection {
     long advance(long nowNanos) {
         if (conditionsVersion != conditions.version()) {
             conditionsVersion = conditions.version();
-            isolated = conditions.isolates(
-                    route,
-                    new SocketOwners.Ends(
-                            caller.socket().getPort(), caller.socket().getLocalPort()));
+            isolated = conditions.isolates(route, caller.socket().getPort());
         }
         boolean outward = !isolated && !requests.cut();
         boolean back = !isolated && !replies.cut();

@@ -10,5 +10,3 @@ stock_groups = 6
 open_transactions = 4
 rate_mb_s = 1
 records_per_s = 1,000
-zero_loss = block
-auto_failover = lossless

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
-import io.twinlog.lab.drill.record.Event;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Outcome;
@@ -34,13 +33,6 @@ class ShortRetentionTest {
         story.events.add(new OutOfRange(PLAIN, Role.WATCHER.at(Site.WEST), 1, 2, us(81)));
         assertThat(story.check().violations()).extracting(Violation::rule).containsExactly("read-before-expiry");
         story.assertBroken(Rule.READ_BEFORE_EXPIRY, "1 expired before any reader saw them");
-    }
-
-    @Test
-    void aPurgeMustNotOutliveItsCommit() throws IOException {
-        story.events.add(new OutOfRange(Event.NO_PARTITION, new Client(Role.PURGER, 0), 3, 5, us(50)));
-
-        story.assertBroken(Rule.PURGE_FOLLOWS_COMMIT, "deleted up to 5");
     }
 
     @Test

@@ -78,7 +78,6 @@ final class Story implements Recording {
     final List<Path> logs = new ArrayList<>();
     long endUs = us(100);
     Step step = Step.FAILOVER;
-    boolean lossless;
     private int sequence;
 
     Story() {
@@ -117,10 +116,6 @@ final class Story implements Recording {
                 events.add(new Stopped(partition, Role.COMMITTED_SCANNER.at(site), end, end));
             }
         }
-    }
-
-    void set(String profileLine) {
-        layout = new Layout(Profiles.parse(PROFILE + profileLine));
     }
 
     static long us(double second) {
@@ -260,7 +255,7 @@ final class Story implements Recording {
         Timeline timeline = new Timeline(
                 0,
                 endUs,
-                List.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped, lossless)),
+                List.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped)),
                 step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes, undone)),
                 faults,
                 List.of());

@@ -1,2 +1,0 @@
-/** Fetches the writer's batches and appends them to the standby's leaders. */
-package io.twinlog.agent.feed;

@@ -1,2 +1,0 @@
-/** Carries consumer groups and their offsets across flips. */
-package io.twinlog.agent.groups;

@@ -1,2 +1,0 @@
-/** Weaves the hooks into Kafka's classes, and checks that they fit its release. */
-package io.twinlog.agent.hook;

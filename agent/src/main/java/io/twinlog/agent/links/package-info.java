@@ -1,2 +1,0 @@
-/** Names a cluster, and guards changes of its links. */
-package io.twinlog.agent.links;

@@ -1,2 +1,0 @@
-/** Reads and changes one local replica's log and the files beside it. */
-package io.twinlog.agent.log;

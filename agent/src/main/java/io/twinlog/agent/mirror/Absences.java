@@ -1,0 +1,267 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.store.StateCodec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Keeps dropped records from coming back through a replica that was away. After a cut or a rejoin it would truncate by
+ * itself as a follower, but it may be elected first. That its leader copied the log again it would never notice. So the
+ * leader leaves a note in the metadata log, which the replica applies before it leads or follows, and removes once it is
+ * in sync. Notes outlive their link.
+ */
+final class Absences {
+    private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
+
+    private final Broker broker;
+    private volatile @Nullable Mine mine;
+
+    /**
+     * @param band the logs describe all that the bands below this one wrote
+     * @param emptied whether the logs were emptied instead
+     */
+    record Note(int band, List<Past> logs, boolean emptied) {}
+
+    /** @param belowEpoch the lineage also describes all that the epochs below this one wrote */
+    record Past(PartitionId partition, Lineage lineage, int belowEpoch) {
+        Past(PartitionId partition, Lineage lineage) {
+            this(partition, lineage, 0);
+        }
+    }
+
+    /** This broker's notes in a view, one for each partition. */
+    private record Mine(LinkView view, Map<PartitionId, List<Note>> byPartition) {}
+
+    Absences(Broker broker) {
+        this.broker = broker;
+    }
+
+    /** Blocks until there is a note for each follower of these leaders that is out of sync. */
+    void note(Link link, int band, Collection<Leader> leaders, Function<Leader, Lineage> past) {
+        Map<Integer, Set<PartitionId>> noted = new HashMap<>();
+        Map<Leader, List<Integer>> absent = new HashMap<>();
+        for (Leader leader : leaders) {
+            absent.put(
+                    leader,
+                    leader.absentFollowers().stream()
+                            .filter(follower -> !noted.computeIfAbsent(follower, id -> noted(link, id, band))
+                                    .contains(leader.id()))
+                            .toList());
+        }
+        store(link, absent, leader -> new Past(leader.id(), past.apply(leader)), logs -> new Note(band, logs, false));
+    }
+
+    /** Blocks until these followers of each leader have a note that its log was emptied. */
+    void noteEmptied(Link link, Map<Leader, List<Integer>> absent) {
+        store(
+                link,
+                absent,
+                leader -> new Past(leader.id(), new Lineage(0, 0, List.of())),
+                logs -> new Note(0, logs, true));
+    }
+
+    /** Blocks until every follower has a note: one that is in sync now may be dead, and never truncate. */
+    void noteTruncated(Link link, Map<Leader, Past> sources) {
+        Map<Leader, List<Integer>> followers = new HashMap<>();
+        sources.keySet().forEach(leader -> followers.put(leader, leader.followers()));
+        store(link, followers, leader -> Objects.requireNonNull(sources.get(leader)), logs -> new Note(0, logs, false));
+    }
+
+    private void store(
+            Link link,
+            Map<Leader, List<Integer>> absent,
+            Function<Leader, Past> past,
+            Function<List<Past>, Note> note) {
+        Map<Integer, List<Past>> byFollower = new TreeMap<>();
+        absent.forEach((leader, followers) -> followers.forEach(follower ->
+                byFollower.computeIfAbsent(follower, id -> new ArrayList<>()).add(past.apply(leader))));
+        Map<String, String> attachments = new HashMap<>();
+        byFollower.forEach((follower, logs) ->
+                attachments.put(StateCodec.NOTES + follower + "." + UUID.randomUUID(), Json.write(note.apply(logs))));
+        Attachments.store(broker, link, attachments);
+    }
+
+    private Set<PartitionId> noted(Link link, int follower, int band) {
+        return notesFor(broker.view(), link.name(), follower).values().stream()
+                .filter(note -> note.band() == band)
+                .flatMap(note -> note.logs().stream().map(Past::partition))
+                .collect(Collectors.toSet());
+    }
+
+    private static Map<String, Note> notesFor(LinkView view, String owner, int replica) {
+        Map<String, Note> notes = new HashMap<>();
+        for (String name : view.attachmentNames(owner)) {
+            if (name.startsWith(StateCodec.NOTES + replica + ".")) {
+                view.attachment(owner, name, Note.class).ifPresent(note -> notes.put(name, note));
+            }
+        }
+        return notes;
+    }
+
+    private static List<String> owners(LinkView view) {
+        return Stream.concat(view.links().stream().map(Link::name), Stream.of(StateCodec.CLUSTER))
+                .toList();
+    }
+
+    /** This broker's notes for one of its logs. */
+    List<Note> of(UnifiedLog log) {
+        LinkView view = broker.view();
+        Mine known = mine;
+        if (known == null || known.view() != view) {
+            Map<PartitionId, List<Note>> byPartition = new HashMap<>();
+            for (String owner : owners(view)) {
+                for (Note note : notesFor(view, owner, broker.brokerId()).values()) {
+                    note.logs()
+                            .forEach(past -> byPartition
+                                    .computeIfAbsent(past.partition(), id -> new ArrayList<>())
+                                    .add(new Note(note.band(), List.of(past), note.emptied())));
+                }
+            }
+            known = new Mine(view, byPartition);
+            mine = known;
+        }
+        return known.byPartition().getOrDefault(LinkView.id(log), List.of());
+    }
+
+    /** Runs in each new epoch of a follower, before it fetches. */
+    void beforeFollowing(Partition partition, PartitionRegistration state) {
+        UnifiedLog log = partition.log().getOrElse(() -> null);
+        if (log == null || log.isEmpty() || hasCaughtUp(log, state)) {
+            return;
+        }
+        List<Note> notes = of(log);
+        if (notes.stream().anyMatch(Note::emptied)) {
+            LOG.info(
+                    "{} was copied again while this replica was away, so it starts from nothing", log.topicPartition());
+            stopFetching(partition);
+            partition.truncateFullyAndStartAt(log.logStartOffset(), false, Optional.empty());
+            return;
+        }
+        // A leader whose first batches of an epoch were compacted away would place that epoch's start too late.
+        long keepBelow = keepBelow(log, notes);
+        if (keepBelow < log.logEndOffset()) {
+            stopFetching(partition);
+            Moves.interrupt(broker.server().replicaManager(), partition);
+            long offset = Truncations.followerOffset(broker, log, keepBelow);
+            partition.truncateTo(offset, true);
+            partition.truncateTo(offset, false);
+        }
+    }
+
+    /** Kafka stops the last epoch's fetcher only later, and its append would follow the change with a gap. */
+    private void stopFetching(Partition partition) {
+        broker.server()
+                .replicaManager()
+                .replicaFetcherManager()
+                .removeFetcherForPartitions(CollectionConverters.asScala(Set.of(partition.topicPartition())));
+    }
+
+    /**
+     * One that is in sync has applied its notes. So has one that Kafka may still elect cleanly, unless it became that before
+     * the copy was whole: it stays eligible only while the high watermark stands still.
+     */
+    private boolean hasCaughtUp(UnifiedLog log, PartitionRegistration state) {
+        Link link = Logs.linkOf(broker.view(), log.topicPartition().topic());
+        return Replicas.contains(state.isr, broker.brokerId())
+                || (Replicas.contains(state.elr, broker.brokerId())
+                        && (link == null
+                                || Refills.stored(broker.view(), link, LinkView.id(log))
+                                        .isEmpty()));
+    }
+
+    /** What a replica may keep under its notes. For a new leader an emptying does not count: its log is old, but whole. */
+    static long keepBelow(UnifiedLog log, List<Note> notes) {
+        Lineage own = Logs.lineage(log);
+        long keepBelow = own.end();
+        for (Note note : notes) {
+            Past past = note.logs().get(0);
+            int belowEpoch = Math.max(EpochBands.firstEpoch(note.band()), past.belowEpoch());
+            // With records of a later epoch, it has followed a later leader.
+            if (!note.emptied() && own.position(own.end()).leaderEpoch() < belowEpoch) {
+                long shared = own.sharedEnd(past.lineage());
+                // Nothing vouches for a log that ends below the other's start, and all of it had been deleted there.
+                keepBelow =
+                        Math.min(keepBelow, shared > past.lineage().start() ? shared : Math.min(shared, own.start()));
+            }
+        }
+        if (keepBelow < own.end()) {
+            LOG.warn("{} missed a truncation, and drops offsets {} to {}", log.topicPartition(), keepBelow, own.end());
+        }
+        return keepBelow;
+    }
+
+    /** Removes this broker's notes that it has caught up with. The driver removes those of brokers that are gone. */
+    void tidy() {
+        LinkView view = broker.view();
+        for (String owner : owners(view)) {
+            Map<String, String> removals = new HashMap<>();
+            for (String name : view.attachmentNames(owner)) {
+                if (name.startsWith(StateCodec.NOTES) && isDone(view, owner, name)) {
+                    removals.put(name, "");
+                }
+            }
+            Link link = view.link(owner);
+            if (link != null) {
+                Attachments.store(broker, link, removals);
+            } else if (!removals.isEmpty()) {
+                broker.network()
+                        .await(Address.CONTROLLER, new Store.ForgetNotes(removals.keySet()), Attachments.TIMEOUT);
+            }
+        }
+    }
+
+    private boolean isDone(LinkView view, String owner, String name) {
+        int replica = Integer.parseInt(name.split("\\.", 3)[1]);
+        boolean judges = replica == broker.brokerId()
+                || (broker.isDriver() && view.image().cluster().broker(replica) == null);
+        return judges
+                && view.attachment(owner, name, Note.class).orElseThrow().logs().stream()
+                        .allMatch(past -> isSettled(view, replica, past.partition()));
+    }
+
+    /** A broker that was unregistered can come back with its disk, for as long as it is assigned the partition. */
+    private boolean isSettled(LinkView view, int replica, PartitionId id) {
+        TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
+        PartitionRegistration partition =
+                topic == null ? null : topic.partitions().get(id.index());
+        if (topic == null || partition == null || !Replicas.contains(partition.replicas, replica)) {
+            return true;
+        }
+        // An unclean election puts it in the ISR a moment before it applies the note.
+        return replica == broker.brokerId()
+                && Replicas.contains(partition.isr, replica)
+                && Logs.partition(broker, new TopicPartition(topic.name(), id.index()))
+                        .filter(local -> local.getLeaderEpoch() >= partition.leaderEpoch)
+                        .isPresent();
+    }
+}

@@ -1,0 +1,26 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import java.time.Duration;
+import java.util.Map;
+
+/** Stores mirroring's notes with their link, in the metadata log. */
+final class Attachments {
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private Attachments() {}
+
+    /** Blocks. Empty JSON removes one. */
+    static void store(Broker broker, Link link, Map<String, String> changes) {
+        if (!changes.isEmpty()
+                && !broker.network()
+                        .await(Address.CONTROLLER, new Store.CommitLink(link.at(), link, changes), TIMEOUT)
+                        .applied()) {
+            throw new NoAnswer("link " + link.name() + " has moved on");
+        }
+    }
+}

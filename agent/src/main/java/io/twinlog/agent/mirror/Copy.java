@@ -1,0 +1,236 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Effects;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Activity;
+import io.twinlog.core.mirror.Detour;
+import io.twinlog.core.mirror.LagClock;
+import io.twinlog.core.mirror.SourceCompaction;
+import io.twinlog.core.report.PartitionLag;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The mirroring of one partition under one local leader. {@link Aligner} gives it a {@link Tap}, which a {@link Feed} serves. */
+final class Copy {
+    private static final long FIRST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long LAST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long FAULT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final AtomicInteger SERIALS = new AtomicInteger();
+
+    enum State {
+        /** For its next alignment. */
+        WAITING,
+        ALIGNING,
+        FETCHING,
+        /** It has dropped records that were read, and waits for the new local epoch by which readers notice. */
+        TRUNCATED
+    }
+
+    final Leader leader;
+    final @Nullable Shadow shadow;
+    final SourceCompaction compaction = new SourceCompaction();
+
+    /** Deals the copies out among feeds. */
+    final int serial = SERIALS.getAndIncrement();
+
+    final Detour detour = new Detour();
+    final Activity activity = new Activity(System.nanoTime());
+
+    private final LinkMirror owner;
+    private volatile State state = State.WAITING;
+    private volatile @Nullable Tap tap;
+    private volatile @Nullable Trouble trouble;
+    private volatile long sourceEnd;
+    private volatile long sourceStart;
+    private volatile LagClock lagClock = new LagClock(0, System.nanoTime());
+
+    private volatile long retryAtNanos = System.nanoTime();
+    private long retryNanos;
+
+    private volatile boolean doubted;
+
+    /** Why a partition is not being mirrored. */
+    record Trouble(Kind kind, String detail) {
+        enum Kind {
+            /** Ends by itself once the other side is well. */
+            SOURCE,
+            /** Needs an operator. */
+            FAULT,
+            /** Needs an operator to choose between the two copies. */
+            RESTORED
+        }
+
+        static Trouble source(String detail) {
+            return new Trouble(Kind.SOURCE, detail);
+        }
+
+        static Trouble fault(String detail) {
+            return new Trouble(Kind.FAULT, detail);
+        }
+    }
+
+    Copy(LinkMirror owner, Leader leader, @Nullable Shadow shadow) {
+        this.owner = owner;
+        this.leader = leader;
+        this.shadow = shadow;
+    }
+
+    String sourceTopic() {
+        return shadow == null ? leader.name().topic() : shadow.sourceTopic();
+    }
+
+    /** The partition's name on both clusters. */
+    PartitionId sharedId() {
+        return shadow == null
+                ? leader.id()
+                : new PartitionId(shadow.pointId(), leader.id().index());
+    }
+
+    State state() {
+        return state;
+    }
+
+    @Nullable
+    Tap tap() {
+        return tap;
+    }
+
+    @Nullable
+    Trouble trouble() {
+        return trouble;
+    }
+
+    /** Read under the partition's lock, so a cut, which takes that lock later, comes after every append. */
+    boolean mayChange() {
+        return owner.mirrors(leader.name().topic());
+    }
+
+    /** Claims it for an alignment, if one is due. */
+    synchronized boolean claim(long nowNanos) {
+        boolean due = state == State.WAITING && nowNanos - retryAtNanos >= 0;
+        if (due) {
+            state = State.ALIGNING;
+        }
+        return due;
+    }
+
+    synchronized void attach(Tap aligned) {
+        tap = aligned;
+        doubted = shadow == null && aligned.source().inDoubt();
+        compaction.aligned();
+        state = State.FETCHING;
+        long now = System.nanoTime();
+        lagClock = new LagClock(leader.log().logEndOffset(), now);
+        heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
+    }
+
+    /** Whether the source waits to hear that the local followers hold a prefix of its log too. */
+    boolean isDoubted() {
+        return doubted;
+    }
+
+    synchronized void assured(Tap through) {
+        doubted &= tap != through;
+    }
+
+    /** The log is still a prefix of the same leader's, so the other feed goes on from its end without an alignment. */
+    synchronized void move(Tap from, Feed to) {
+        if (tap == from) {
+            Tap moved = from.through(to);
+            tap = moved;
+            to.add(moved);
+        }
+    }
+
+    synchronized void truncated() {
+        state = State.TRUNCATED;
+    }
+
+    /** Ends an alignment that led to nothing. */
+    synchronized void postpone(@Nullable Trouble why) {
+        if (state == State.ALIGNING) {
+            retry(why);
+        }
+    }
+
+    /** Ends a tap, unless it has ended already. No append of it is under way afterwards. */
+    synchronized void release(Tap ended, @Nullable Trouble why) {
+        if (tap == ended) {
+            tap = null;
+            retry(why);
+        }
+    }
+
+    private void retry(@Nullable Trouble why) {
+        trouble = why;
+        state = State.WAITING;
+        owner.unsettle();
+        retryAtNanos =
+                System.nanoTime() + (why != null && why.kind() != Trouble.Kind.SOURCE ? FAULT_RETRY_NANOS : retryNanos);
+        retryNanos = Math.max(FIRST_RETRY_NANOS, Math.min(retryNanos * 2, LAST_RETRY_NANOS));
+    }
+
+    /** The source answered, and its records were appended. */
+    synchronized void succeeded() {
+        trouble = null;
+        retryNanos = 0;
+    }
+
+    synchronized void heard(long start, long highWatermark) {
+        lagClock.heard(leader.log().logEndOffset(), highWatermark, System.nanoTime());
+        sourceStart = start;
+        sourceEnd = highWatermark;
+    }
+
+    long sourceEnd() {
+        return sourceEnd;
+    }
+
+    boolean isBehind() {
+        var log = leader.partition().log();
+        return log.isDefined() && log.get().logEndOffset() < sourceEnd;
+    }
+
+    long lagNanos(long nowNanos) {
+        var log = leader.partition().log();
+        return log.isDefined() ? lagClock.lagNanos(log.get().logEndOffset(), nowNanos) : 0;
+    }
+
+    /** The log start follows the source's as fast as the local followers copy, and as a failover keeps what came before. */
+    void followStart() {
+        followStart(this::mayChange);
+    }
+
+    void followStart(BooleanSupplier allowed) {
+        if (state == State.FETCHING
+                && leader.leads()
+                && sourceStart > leader.log().logStartOffset()) {
+            long start = Math.min(sourceStart, startLimit());
+            leader.shared(allowed, () -> leader.raiseStart(start));
+        }
+    }
+
+    long startLimit() {
+        Link link = Logs.linkOf(leader.broker().view(), leader.name().topic());
+        return link == null ? 0 : leader.broker().service(Effects.class).startLimit(link, sharedId());
+    }
+
+    /** In records; the stream of positions gives the times. */
+    PartitionLag lag() {
+        Tap current = tap;
+        TopicPartition name = leader.name();
+        if (current == null || !current.feed().isAnswering() || !leader.leads()) {
+            return new PartitionLag(name.topic(), name.partition(), null, null);
+        }
+        return new PartitionLag(
+                name.topic(),
+                name.partition(),
+                Math.max(0, sourceEnd - leader.log().highWatermark()),
+                null);
+    }
+}

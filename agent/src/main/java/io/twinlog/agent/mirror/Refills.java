@@ -1,0 +1,223 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.store.Json;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Guards the copying of a compacted log from nothing. Part of such a copy is no state that the log ever had, since a
+ * key's old value is gone and its new one is still to come. So the metadata log says where the copy becomes whole.
+ */
+final class Refills {
+    private static final String PREFIX = "refill.";
+
+    private final Broker broker;
+    private final Absences absences;
+    private final InheritedGaps gaps;
+    /** The absent followers that have been told of each log's last emptying. */
+    private final Map<PartitionId, Told> told = new ConcurrentHashMap<>();
+
+    final ReplacedCopies replaced;
+
+    /**
+     * @param lastEpoch of the source's record before that offset
+     * @param replaced the whole copy that one replica keeps meanwhile, if it is still a prefix of the source
+     */
+    record Refill(long wholeAt, int lastEpoch, ReplacedCopies.@Nullable Kept replaced) {
+        static Refill from(SourceLogs.SourceLog source, Optional<ReplacedCopies.Kept> replaced) {
+            Lineage lineage = source.log().lineage();
+            long end = source.highWatermark();
+            return new Refill(
+                    end,
+                    lineage.position(end).leaderEpoch(),
+                    replaced.filter(kept -> kept.isPrefixOf(lineage)).orElse(null));
+        }
+
+        /** Otherwise an unclean election has discarded records on which the copied gaps may rely. */
+        boolean isReachableIn(Lineage source) {
+            return wholeAt <= source.end() && source.position(wholeAt).leaderEpoch() == lastEpoch;
+        }
+    }
+
+    private record Told(int localEpoch, List<Integer> followers) {}
+
+    /** What an empty copy must do next. */
+    enum Step {
+        /** For its in-sync followers, which notice that the log was emptied only while it is still empty. */
+        WAIT,
+        /** So that its absent followers read their notes before they fetch again. */
+        RAISE_EPOCH,
+        FETCH
+    }
+
+    Refills(Broker broker, Absences absences, InheritedGaps gaps) {
+        this.gaps = gaps;
+        this.broker = broker;
+        this.absences = absences;
+        replaced = new ReplacedCopies(broker, this);
+    }
+
+    private static String key(PartitionId id) {
+        return PREFIX + id.topic() + "." + id.index();
+    }
+
+    private static PartitionId partition(String key) {
+        String[] parts = key.split("\\.", 3);
+        return new PartitionId(UUID.fromString(parts[1]), Integer.parseInt(parts[2]));
+    }
+
+    static Optional<Refill> stored(LinkView view, Link link, PartitionId id) {
+        return view.attachment(link.name(), key(id), Refill.class);
+    }
+
+    Optional<Refill> stored(Link link, Leader leader) {
+        return stored(broker.view(), link, leader.id());
+    }
+
+    boolean isUnderWay(Link link, Leader leader) {
+        return stored(link, leader).isPresent();
+    }
+
+    /** Whether what a failover would keep of a log is only part of a refill. */
+    boolean isPartial(Link link, Leader leader) {
+        return stored(link, leader)
+                .filter(refill -> kept(link, leader) < refill.wholeAt())
+                .isPresent();
+    }
+
+    private long kept(Link link, Leader leader) {
+        return Logs.shadowNamed(link, leader.name().topic()) != null
+                ? leader.log().logEndOffset()
+                : broker.service(Coverage.class).keepBelow(link, leader.log());
+    }
+
+    /** Blocks until it is stored how far each of these logs must get. Those that are whole are kept meanwhile. */
+    synchronized void begin(Link link, Map<Leader, SourceLogs.SourceLog> sources, Set<Leader> whole) {
+        Map<String, String> changes = new HashMap<>();
+        sources.forEach((leader, source) -> {
+            Optional<ReplacedCopies.Kept> kept = whole.contains(leader)
+                    ? replaced.keep(leader)
+                    : stored(link, leader).map(Refill::replaced);
+            changes.put(key(leader.id()), Json.write(Refill.from(source, kept)));
+        });
+        Attachments.store(broker, link, changes);
+    }
+
+    /** Blocks. */
+    void end(Link link, Leader leader) {
+        Attachments.store(broker, link, Map.of(key(leader.id()), ""));
+    }
+
+    /** On every replica. A follower may have fetched all of a short log before it hears of the refill. */
+    void noteBegun(LinkView previous, LinkView view) {
+        for (Link link : view.links()) {
+            for (String name : link.phase().writerSide() ? Set.<String>of() : view.attachmentNames(link.name())) {
+                if (name.startsWith(PREFIX)) {
+                    PartitionId id = partition(name);
+                    stored(view, link, id)
+                            .filter(refill -> !stored(previous, link, id).equals(Optional.of(refill)))
+                            .ifPresent(refill -> noteBegun(view, id, refill));
+                }
+            }
+        }
+    }
+
+    private void noteBegun(LinkView view, PartitionId id, Refill refill) {
+        TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
+        try {
+            if (topic != null) {
+                Logs.partition(broker, new TopicPartition(topic.name(), id.index()))
+                        .ifPresent(local -> gaps.raise(local.localLogOrException(), refill.wholeAt()));
+            }
+        } catch (UncheckedIOException | KafkaException e) {
+            // A failing disk must not stop the metadata. No fetch goes on before the same write has succeeded.
+            LoggerFactory.getLogger(Refills.class).info("Could not note the refill of {}: {}", id, e.toString());
+        }
+    }
+
+    void emptied(Leader leader) {
+        told.remove(leader.id());
+    }
+
+    /** Blocks. For empty logs that are about to fetch from sources with these ends. */
+    Map<Leader, Step> prepare(Link link, Map<Leader, SourceLogs.SourceLog> sources) {
+        Map<Leader, Step> steps = tellFollowers(link, sources.keySet());
+        Map<Leader, SourceLogs.SourceLog> fetching = new HashMap<>(sources);
+        fetching.keySet().removeIf(leader -> steps.get(leader) != Step.FETCH);
+        begin(link, fetching, Set.of());
+        return steps;
+    }
+
+    /** Blocks. An emptied log may be filled only once each of its followers is empty too, or has a note. */
+    Map<Leader, Step> tellFollowers(Link link, Set<Leader> emptied) {
+        Map<Leader, Step> steps = new HashMap<>();
+        Map<Leader, List<Integer>> untold = new HashMap<>();
+        for (Leader leader : emptied) {
+            // In this order, so that a follower that leaves the ISR in between is not missed by both.
+            boolean noticed = leader.followersReach(0);
+            List<Integer> absent = leader.absentFollowers();
+            Told last = told.get(leader.id());
+            if (!noticed) {
+                steps.put(leader, Step.WAIT);
+            } else if (absent.isEmpty()
+                    || (last != null
+                            && last.localEpoch() < leader.localEpoch()
+                            && last.followers().containsAll(absent))) {
+                steps.put(leader, Step.FETCH);
+            } else {
+                steps.put(leader, Step.RAISE_EPOCH);
+                untold.put(leader, absent);
+            }
+        }
+        absences.noteEmptied(link, untold);
+        untold.forEach((leader, absent) -> told.put(leader.id(), new Told(leader.localEpoch(), absent)));
+        return steps;
+    }
+
+    /** Ends the refills of these copies that are whole. The driver ends those of partitions that are no copies now. */
+    synchronized void tidy(Link link, Collection<Copy> copies) {
+        Map<String, String> ended = new HashMap<>();
+        for (Copy copy : copies) {
+            Leader leader = copy.leader;
+            if (copy.tap() != null && leader.leads()) {
+                // An unclean election on the writer may have moved its end back.
+                stored(link, leader)
+                        .map(refill -> Math.min(refill.wholeAt(), copy.sourceEnd()))
+                        .filter(end -> leader.log().highWatermark() >= end && kept(link, leader) >= end)
+                        .ifPresent(end -> ended.put(key(leader.id()), ""));
+            }
+        }
+        LinkView view = broker.view();
+        for (String name : broker.isDriver() ? view.attachmentNames(link.name()) : Set.<String>of()) {
+            if (name.startsWith(PREFIX) && !isCopy(view, link, partition(name))) {
+                ended.put(name, "");
+            }
+        }
+        Attachments.store(broker, link, ended);
+        replaced.tidy();
+    }
+
+    /** A partition that waits for its cut still counts. */
+    private static boolean isCopy(LinkView view, Link link, PartitionId id) {
+        TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
+        return topic != null && (Logs.isCopy(view, topic.name()) || view.awaitsCut(link, id));
+    }
+}

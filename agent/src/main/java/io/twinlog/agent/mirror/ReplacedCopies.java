@@ -1,0 +1,209 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.mirror.Lineage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a whole copy of a compacted log while a new one is made, since part of the new one is of no use to a failover. The
+ * leader hard-links its segments into a folder beside them. A cut that finds the new copy partial puts the old one back.
+ */
+final class ReplacedCopies {
+    private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final String FOLDER = "twinlog-replaced";
+    private static final long FOLLOWERS_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final Logger LOG = LoggerFactory.getLogger(ReplacedCopies.class);
+
+    private final Broker broker;
+    private final Refills refills;
+    /** Folders that had no refill at the last look. One may have been just about to begin. */
+    private final Set<Path> unneeded = ConcurrentHashMap.newKeySet();
+
+    private long tidiedNanos = System.nanoTime();
+
+    record Kept(long start, Position end) {
+        boolean isPrefixOf(Lineage source) {
+            return end.offset() <= source.end() && source.position(end.offset()).equals(end);
+        }
+    }
+
+    ReplacedCopies(Broker broker, Refills refills) {
+        this.broker = broker;
+        this.refills = refills;
+    }
+
+    /** Returns nothing if this file system cannot keep it. */
+    Optional<Kept> keep(Leader leader) {
+        UnifiedLog log = leader.log();
+        Path all = folder(log);
+        try {
+            synchronized (Internals.lock(log)) {
+                Lineage lineage = Logs.lineage(log);
+                Position end = lineage.position(lineage.end());
+                unneeded.remove(all);
+                Utils.delete(all.toFile());
+                Path draft = Files.createDirectories(all.resolve("draft"));
+                for (LogSegment segment : log.logSegments()) {
+                    Path file = segment.log().file().toPath();
+                    segment.log().flush();
+                    Files.createLink(draft.resolve(file.getFileName()), file);
+                }
+                Utils.flushDir(draft);
+                Utils.atomicMoveWithFallback(draft, folder(log, end));
+                return Optional.of(new Kept(lineage.start(), end));
+            }
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.warn("Could not keep the old copy of {}: {}", leader.name(), e.toString());
+            return Optional.empty();
+        }
+    }
+
+    /** The copy that a cut would put back; empty if it needs none, or this replica has none. */
+    Optional<Kept> needed(Link link, Leader leader) {
+        return refills.stored(link, leader)
+                .map(Refills.Refill::replaced)
+                .filter(kept -> Files.isDirectory(folder(leader.log(), kept.end())) && refills.isPartial(link, leader));
+    }
+
+    /**
+     * Blocks until every in-sync replica has the old copy. The refill ends only then, so a leader that takes over half-way
+     * finds its log partial.
+     *
+     * @param mayChange read under the partition's lock
+     */
+    void putBack(Link link, Leader leader, Kept kept, BooleanSupplier mayChange) {
+        try {
+            List<Path> segments = segments(folder(leader.log(), kept.end()));
+            empty(link, leader, UnifiedLog.offsetFromFile(segments.get(0).toFile()), mayChange);
+            for (Path segment : segments) {
+                append(segment, leader, mayChange);
+            }
+            while (leader.log().highWatermark() < leader.log().logEndOffset()) {
+                check(leader.leads());
+                LockSupport.parkNanos(POLL_NANOS);
+            }
+            leader.shared(mayChange, () -> leader.raiseStart(kept.start()));
+            refills.end(link, leader);
+            Utils.delete(folder(leader.log()).toFile());
+            LOG.info(
+                    "{} has its earlier copy back, which ends at {}",
+                    leader.name(),
+                    kept.end().offset());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void empty(Link link, Leader leader, long start, BooleanSupplier mayChange) {
+        if (!leader.log().isEmpty() || leader.log().logEndOffset() != start) {
+            check(leader.exclusive(mayChange, () -> leader.restart(start)));
+            refills.emptied(leader);
+        }
+        long deadline = System.nanoTime() + FOLLOWERS_WAIT_NANOS;
+        while (!leader.followersReach(0) && deadline - System.nanoTime() > 0) {
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        Refills.Step step = refills.tellFollowers(link, Set.of(leader)).get(leader);
+        if (step == Refills.Step.RAISE_EPOCH) {
+            var bump = new Store.BumpEpochs(List.of(new Store.Bump(leader.id(), leader.localEpoch())));
+            broker.network().await(Address.CONTROLLER, bump, Attachments.TIMEOUT);
+        }
+        if (step != Refills.Step.FETCH) {
+            throw new NoAnswer("its followers have yet to make room for its earlier copy");
+        }
+    }
+
+    private static void append(Path segment, Leader leader, BooleanSupplier mayChange) throws IOException {
+        FileRecords file = FileRecords.open(segment.toFile(), false);
+        try {
+            for (RecordBatch batch : file.batches()) {
+                ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
+                batch.writeTo(bytes);
+                MemoryRecords records = MemoryRecords.readableRecords(bytes.flip());
+                check(leader.shared(mayChange, () -> leader.append(records, leader.localEpoch())));
+                leader.wakeReaders();
+            }
+        } finally {
+            file.channel().close();
+        }
+    }
+
+    private static void check(boolean stillLeads) {
+        if (!stillLeads) {
+            throw new NoAnswer("its leader changed, or it is open already");
+        }
+    }
+
+    private static List<Path> segments(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        }
+    }
+
+    /** Deletes the copies whose refill has ended. */
+    void tidy() {
+        if (System.nanoTime() - tidiedNanos < TIDY_NANOS) {
+            return;
+        }
+        tidiedNanos = System.nanoTime();
+        LinkView view = broker.view();
+        for (TopicImage topic : view.image().topics().topicsById().values()) {
+            for (int index : topic.partitions().keySet()) {
+                Logs.partition(broker, new TopicPartition(topic.name(), index))
+                        .ifPresent(local -> tidy(view, local.localLogOrException()));
+            }
+        }
+    }
+
+    private void tidy(LinkView view, UnifiedLog log) {
+        Path folder = folder(log);
+        Link link = view.linkOfTopic(log.topicPartition().topic());
+        if (!Files.isDirectory(folder)
+                || (link != null && Refills.stored(view, link, LinkView.id(log)).isPresent())) {
+            unneeded.remove(folder);
+        } else if (!unneeded.add(folder)) {
+            try {
+                Utils.delete(folder.toFile());
+            } catch (IOException e) {
+                LOG.warn("Could not delete {}: {}", folder, e.toString());
+            }
+        }
+    }
+
+    private static Path folder(UnifiedLog log) {
+        return log.dir().toPath().resolve(FOLDER);
+    }
+
+    private static Path folder(UnifiedLog log, Position end) {
+        return folder(log).resolve(end.offset() + "." + end.leaderEpoch());
+    }
+}

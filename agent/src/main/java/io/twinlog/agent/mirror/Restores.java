@@ -1,0 +1,255 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.store.Json;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a writer that was restored from a backup from one that elected uncleanly or lost power, whose logs look the same.
+ * The standby has the writer store a number, its stamp, and then stores it too. Only the standby raises it, so a writer whose
+ * metadata has gone back stays below the standby's stamp for as long as nobody accepts that.
+ */
+public final class Restores {
+    static final Duration EVERY = Duration.ofSeconds(1);
+    static final String PROBLEM = "writer-restored";
+    static final String REMEDY = "Choose the copy that stands: 'twinlog link accept-restore' on the writer,"
+            + " or 'twinlog failover --depose-live-writer' on the standby.";
+
+    /** The value is in the name, so that a late commit cannot lower it. */
+    private static final String STAMP = "stamp.";
+
+    private static final String HELD = "held.";
+
+    private final Broker broker;
+    /** On the standby's driver: the generation in which each link's writer was last found restored. */
+    private final Map<UUID, Integer> restored = new ConcurrentHashMap<>();
+
+    private volatile @Nullable Closed closed;
+
+    /**
+     * To a broker of the writer, which raises its stamp by one if it is the standby's.
+     *
+     * @param differing what the standby would have to drop records of
+     */
+    record RaiseStamp(UUID link, int generation, long standbyStamp, Set<PartitionId> differing)
+            implements Call<Stamp> {}
+
+    record Stamp(long value) {}
+
+    /** Stored on a restored writer. */
+    record Held(long standbyStamp, Set<PartitionId> partitions) {}
+
+    private record Closed(Object settings, Set<PartitionId> partitions) {}
+
+    Restores(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(RaiseStamp.class, Access.NODE, (call, caller) -> raise(call));
+        broker.calls().serve(Operator.AcceptRestore.class, Access.OPERATE, this::accept);
+        broker.health().register(this::report);
+    }
+
+    /** 0 until the first of the link's generation is stored. */
+    public static long stamp(LinkView view, Link link) {
+        String prefix = prefix(STAMP, link);
+        return names(view, link, prefix)
+                .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
+                .max()
+                .orElse(0);
+    }
+
+    /** On the standby's driver: whether the writer's metadata lacks what this cluster has seen there. */
+    public boolean isRestored(Link link) {
+        return link.phase().mirrors() && restored.getOrDefault(link.spec().id(), -1) == link.generation();
+    }
+
+    /** On the standby. Blocks. */
+    void advance(Link link) {
+        if (!broker.isDriver() || !link.phase().mirrors() || broker.protocolWith(link) < ProtocolVersion.THIRD) {
+            restored.remove(link.spec().id());
+            return;
+        }
+        long own = stamp(broker.view(), link);
+        long writers = ask(link, own, Set.of());
+        if (writers < own) {
+            restored.put(link.spec().id(), link.generation());
+        } else {
+            restored.remove(link.spec().id());
+            store(link, writers);
+        }
+    }
+
+    /**
+     * On the standby, before it drops records. If it must not, the writer has closed those partitions when this returns.
+     *
+     * @param described the stamp of the writer's broker, whose metadata may only be late
+     */
+    boolean mayDrop(Link link, long described, Set<PartitionId> differing) {
+        long own = stamp(broker.view(), link);
+        return described >= own || ask(link, own, differing) >= own;
+    }
+
+    private long ask(Link link, long own, Set<PartitionId> differing) {
+        RaiseStamp call = new RaiseStamp(link.spec().id(), link.generation(), own, differing);
+        return broker.network()
+                .await(Address.peer(link.spec()), call, Attachments.TIMEOUT)
+                .value();
+    }
+
+    private Stamp raise(RaiseStamp call) {
+        if (stamp(broker.view(), written(call)) < call.standbyStamp()) {
+            awaitCommitted();
+        }
+        Link link = written(call);
+        long own = stamp(broker.view(), link);
+        if (own < call.standbyStamp()) {
+            hold(link, call);
+        } else if (own == call.standbyStamp()) {
+            store(link, ++own);
+        }
+        return new Stamp(own);
+    }
+
+    private Link written(RaiseStamp call) {
+        return broker.links().stream()
+                .filter(link -> link.spec().id().equals(call.link())
+                        && link.generation() == call.generation()
+                        && link.state().inOffice())
+                .findFirst()
+                .orElseThrow(() -> new NoAnswer("the other cluster does not write generation " + call.generation()));
+    }
+
+    /** Waits until this broker has all that its controller had committed. */
+    private void awaitCommitted() {
+        long offset = broker.network()
+                .await(Address.CONTROLLER, new Store.ReadLinks(), Attachments.TIMEOUT)
+                .offset();
+        long deadline = System.nanoTime() + Attachments.TIMEOUT.toNanos();
+        while (broker.view().image().offset() < offset) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new NoAnswer("broker " + broker.brokerId() + " is behind its controller");
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+
+    /** Also removes the earlier stamps and holds. */
+    private void store(Link link, long stamp) {
+        LinkView view = broker.view();
+        if (stamp > stamp(view, link)) {
+            Map<String, String> changes = new HashMap<>();
+            Stream.concat(names(view, link, STAMP), names(view, link, HELD)).forEach(name -> changes.put(name, ""));
+            changes.put(prefix(STAMP, link) + stamp, "{}");
+            Attachments.store(broker, link, changes);
+        }
+    }
+
+    private void hold(Link link, RaiseStamp call) {
+        Set<PartitionId> more =
+                call.differing().stream().filter(id -> !isClosed(id)).collect(Collectors.toSet());
+        if (!more.isEmpty()
+                || held(broker.view(), link).noneMatch(held -> held.standbyStamp() >= call.standbyStamp())) {
+            Attachments.store(
+                    broker,
+                    link,
+                    Map.of(prefix(HELD, link) + UUID.randomUUID(), Json.write(new Held(call.standbyStamp(), more))));
+        }
+    }
+
+    /** On the writer: whether a partition takes no writes until the operator has chosen. Cheap. */
+    boolean isClosed(PartitionId id) {
+        LinkView view = broker.view();
+        Closed known = closed;
+        if (known == null || known.settings() != view.image().configs()) {
+            known = new Closed(
+                    view.image().configs(),
+                    view.links().stream()
+                            .flatMap(link -> held(view, link))
+                            .flatMap(held -> held.partitions().stream())
+                            .collect(Collectors.toSet()));
+            closed = known;
+        }
+        return known.partitions().contains(id);
+    }
+
+    private Done accept(Operator.AcceptRestore call, Caller caller) {
+        awaitCommitted();
+        Link link = broker.view().chosen(call.link());
+        if (!link.state().inOffice()) {
+            throw new Refusal("This cluster is not the writer of link " + link.name() + ". " + REMEDY);
+        }
+        long stamp = held(broker.view(), link)
+                .mapToLong(Held::standbyStamp)
+                .max()
+                .orElseThrow(() -> new Refusal("The standby of link " + link.name()
+                        + " has not found this cluster restored; 'twinlog check' says when it does."));
+        Futures.await(broker.service(History.class)
+                .record(new Event(
+                        "restore-accepted-" + link.spec().id() + "-" + link.generation() + "-" + stamp,
+                        System.currentTimeMillis(),
+                        link.name(),
+                        link.generation(),
+                        "restore-accepted",
+                        caller.principal() + " chose this restored cluster's records over the standby's.",
+                        List.of(),
+                        null)));
+        store(link, stamp);
+        return Done.DONE;
+    }
+
+    private static Stream<Held> held(LinkView view, Link link) {
+        return link.state().inOffice()
+                ? names(view, link, prefix(HELD, link))
+                        .flatMap(name -> view.attachment(link.name(), name, Held.class).stream())
+                : Stream.empty();
+    }
+
+    private static String prefix(String kind, Link link) {
+        return kind + link.generation() + ".";
+    }
+
+    private static Stream<String> names(LinkView view, Link link, String prefix) {
+        return view.attachmentNames(link.name()).stream().filter(name -> name.startsWith(prefix));
+    }
+
+    private void report(Link link, Health.Report report) {
+        if (broker.isDriver()
+                && (isRestored(link) || held(broker.view(), link).findAny().isPresent())) {
+            report.problems()
+                    .add(new Problem(
+                            PROBLEM,
+                            true,
+                            "The writer's metadata has gone back, as after a restore from a backup. Partitions of which"
+                                    + " the standby has other or more records take no writes and are not mirrored.",
+                            REMEDY));
+        }
+    }
+}

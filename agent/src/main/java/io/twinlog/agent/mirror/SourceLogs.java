@@ -1,0 +1,160 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.Caller;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.BatchId;
+import io.twinlog.core.mirror.Lineage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** The writer's side of an alignment: describes the logs that a broker leads. */
+final class SourceLogs {
+    private final Broker broker;
+    private final Set<String> peerListeners = ConcurrentHashMap.newKeySet();
+
+    /** To a broker of the writer. */
+    record DescribeSources(String link, UUID linkId, List<Wanted> partitions) implements Call<Described> {}
+
+    /**
+     * @param eras those of the asker's log
+     * @param end of the asker's log; 0 if it is empty
+     * @param leaderOnly whether a replica that the asker's cluster may elect could still hold other records
+     */
+    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras, long end, boolean leaderOnly) {}
+
+    /**
+     * @param logs in the order asked; null where the broker does not lead in that epoch, or has not cut the log yet
+     * @param stamp see {@link Restores}
+     */
+    record Described(LinkState state, List<@Nullable SourceLog> logs, long stamp) {}
+
+    /**
+     * @param cut where this generation began; -1 if it did not begin with a cut
+     * @param inDoubt whether the leader has yet to hear that all of the asker's replicas hold a prefix of its log
+     * @param lastShared the last batch that the asker has too, to judge by epochs; null if it is gone
+     * @param damagedNear that batch's end, if the headers there contradict each other
+     */
+    record SourceLog(
+            Alignment.Log log,
+            long highWatermark,
+            long cut,
+            boolean inDoubt,
+            @Nullable BatchId lastShared,
+            @Nullable Long damagedNear) {
+        /** A partition that the new writer added has no cut, and shares nothing with one that the old writer added. */
+        SourceLog forOldWriter(int generation) {
+            boolean added = cut < 0 && log.lineage().belowBand(generation).isEmpty();
+            return added ? new SourceLog(log, highWatermark, 0, inDoubt, lastShared, damagedNear) : this;
+        }
+
+        SourceLog withConflict(long offset) {
+            var contradicted = new Alignment.Log(log.lineage(), log.cleanedBelow(), Math.min(log.conflict(), offset));
+            return new SourceLog(contradicted, highWatermark, cut, inDoubt, lastShared, damagedNear);
+        }
+    }
+
+    /** To a broker of the writer, which must lead each partition in that epoch. */
+    record IdentifyBatches(List<Probe> probes) implements Call<Identified> {}
+
+    record Probe(PartitionId id, int sourceEpoch, long offset) {}
+
+    /** @param batches in the order asked; null where none holds the offset */
+    record Identified(List<@Nullable BatchId> batches) {}
+
+    SourceLogs(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(DescribeSources.class, Access.NODE, this::describe);
+        broker.calls().serve(IdentifyBatches.class, Access.NODE, (call, caller) -> identify(call));
+    }
+
+    /** Whether the other cluster mirrors through this listener. It aligns before it connects to fetch. */
+    boolean servesPeer(String listener) {
+        return peerListeners.contains(listener);
+    }
+
+    private Described describe(DescribeSources call, Caller caller) {
+        LinkView view = broker.view();
+        Link link = view.link(call.link());
+        if (link == null || !link.spec().id().equals(call.linkId())) {
+            throw new NoAnswer("the other cluster does not have link " + call.link());
+        }
+        RequestContext context = caller.context();
+        if (context != null) {
+            peerListeners.add(context.listenerName.value());
+            PeerQuotas.exempt(context.principal());
+        }
+        ToLongFunction<UnifiedLog> cleanedBelow =
+                broker.service(Mirror.class).reach.now(broker);
+        Optional<Cuts> cuts = view.cuts(link);
+        List<@Nullable SourceLog> logs = new ArrayList<>();
+        for (Wanted wanted : call.partitions()) {
+            int index = logs.size();
+            logs.add(null);
+            if (view.awaitsCut(link, wanted.id())) {
+                continue;
+            }
+            long cut = cuts.map(made -> made.positions().get(wanted.id()))
+                    .map(Position::offset)
+                    .orElse(-1L);
+            leader(wanted.id(), wanted.sourceEpoch())
+                    .ifPresent(leader -> leader.shared(
+                            () -> true, () -> logs.set(index, describe(leader, wanted, cleanedBelow, cut))));
+        }
+        return new Described(link.state(), logs, Restores.stamp(view, link));
+    }
+
+    private SourceLog describe(Leader leader, Wanted wanted, ToLongFunction<UnifiedLog> cleanedBelow, long cut) {
+        boolean inDoubt = broker.service(LostTails.class).described(leader, wanted);
+        Alignment.Log log = Logs.describe(leader.log(), cleanedBelow, wanted.eras());
+        long shared = new Lineage(0, wanted.end(), wanted.eras()).sharedEnd(log.lineage());
+        BatchHeaders headers = BatchHeaders.from(leader.log(), shared - 1);
+        return new SourceLog(
+                log,
+                leader.log().highWatermark(),
+                cut,
+                inDoubt,
+                headers.idAt(shared - 1),
+                headers.isDamaged(leader.localEpoch()) ? Long.valueOf(shared) : null);
+    }
+
+    private Identified identify(IdentifyBatches call) {
+        List<@Nullable BatchId> batches = new ArrayList<>();
+        for (Probe probe : call.probes()) {
+            if (leader(probe.id(), probe.sourceEpoch())
+                    .filter(leader -> leader.shared(
+                            () -> true, () -> batches.add(BatchHeaders.idAt(leader.log(), probe.offset()))))
+                    .isEmpty()) {
+                throw new NoAnswer("a leader on the writer has changed");
+            }
+        }
+        return new Identified(batches);
+    }
+
+    private Optional<Leader> leader(PartitionId id, int leaderEpoch) {
+        TopicImage topic = broker.view().image().topics().getTopic(LinkView.kafkaId(id.topic()));
+        return topic == null
+                ? Optional.empty()
+                : Logs.partition(broker, new TopicPartition(topic.name(), id.index()))
+                        .map(partition -> new Leader(broker, partition, id, leaderEpoch));
+    }
+}

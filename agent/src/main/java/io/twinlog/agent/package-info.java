@@ -1,2 +1,0 @@
-/** The entry point of the Java agent, and a node's own settings. */
-package io.twinlog.agent;

@@ -1,2 +1,0 @@
-/** Carries producers across flips: their sequence numbers, their retries and their transactional IDs. */
-package io.twinlog.agent.producers;

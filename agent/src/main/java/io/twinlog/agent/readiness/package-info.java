@@ -1,2 +1,0 @@
-/** Checks that the other cluster could take over: its settings, certificates and connections. */
-package io.twinlog.agent.readiness;

@@ -1,2 +1,0 @@
-/** Gathers a link's status and publishes its metrics. */
-package io.twinlog.agent.status;

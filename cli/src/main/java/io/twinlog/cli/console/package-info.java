@@ -1,2 +1,0 @@
-/** The web console. */
-package io.twinlog.cli.console;

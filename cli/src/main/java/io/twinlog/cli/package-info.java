@@ -1,2 +1,0 @@
-/** The commands. */
-package io.twinlog.cli;

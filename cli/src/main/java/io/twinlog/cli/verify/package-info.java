@@ -1,2 +1,0 @@
-/** Compares the two clusters' records. */
-package io.twinlog.cli.verify;

@@ -1,2 +1,0 @@
-/** Calls a cluster over Kafka's listeners. */
-package io.twinlog.client;

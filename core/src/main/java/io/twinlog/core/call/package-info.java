@@ -1,2 +1,0 @@
-/** The calls between nodes, and the network and loop on which the protocol runs. */
-package io.twinlog.core.call;

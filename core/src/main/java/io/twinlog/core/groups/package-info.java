@@ -1,2 +1,0 @@
-/** The rules for consumer groups' offsets at a flip. */
-package io.twinlog.core.groups;

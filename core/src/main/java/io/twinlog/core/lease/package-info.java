@@ -1,2 +1,0 @@
-/** The leases by which only one cluster writes. */
-package io.twinlog.core.lease;

@@ -1,2 +1,0 @@
-/** A link's settings and state. */
-package io.twinlog.core.link;

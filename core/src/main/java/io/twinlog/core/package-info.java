@@ -1,2 +1,0 @@
-/** What every package of the protocol uses. */
-package io.twinlog.core;

@@ -1,2 +1,0 @@
-/** The rules for merging two clusters' permissions. */
-package io.twinlog.core.permissions;

@@ -1,2 +1,0 @@
-/** The recovery point: how it is taken, found and stored. */
-package io.twinlog.core.point;

@@ -1,2 +1,0 @@
-/** The rules for comparing two clusters' settings. */
-package io.twinlog.core.readiness;

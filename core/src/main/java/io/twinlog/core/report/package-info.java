@@ -1,2 +1,0 @@
-/** What the commands report: status, problems, events and losses. */
-package io.twinlog.core.report;

@@ -1,2 +1,0 @@
-/** The encodings of stored state and of calls. */
-package io.twinlog.core.store;

@@ -1,2 +1,0 @@
-/** The benchmark, beside MirrorMaker. */
-package io.twinlog.lab.bench;

@@ -1,2 +1,0 @@
-/** The demo. */
-package io.twinlog.lab.demo;

@@ -1,2 +1,0 @@
-/** Judges a drill's recording and files against the promises. */
-package io.twinlog.lab.drill.check;

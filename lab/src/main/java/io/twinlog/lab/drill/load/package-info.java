@@ -1,2 +1,0 @@
-/** A drill's producers and consumers. */
-package io.twinlog.lab.drill.load;

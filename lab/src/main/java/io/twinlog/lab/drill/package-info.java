@@ -1,2 +1,0 @@
-/** Runs flips and faults under load. */
-package io.twinlog.lab.drill;

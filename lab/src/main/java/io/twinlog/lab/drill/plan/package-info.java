@@ -1,2 +1,0 @@
-/** A drill's profiles, steps and faults. */
-package io.twinlog.lab.drill.plan;

@@ -1,2 +1,0 @@
-/** Records what a drill's clients sent and got. */
-package io.twinlog.lab.drill.record;

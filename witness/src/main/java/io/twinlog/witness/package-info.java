@@ -1,2 +1,0 @@
-/** The witness at the third site, and its client. */
-package io.twinlog.witness;
