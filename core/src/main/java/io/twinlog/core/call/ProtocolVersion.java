@@ -15,7 +15,10 @@ public record ProtocolVersion(int version, @Nullable String release) {
     /** Release 0.3.0. */
     public static final int THIRD = 3;
 
-    public static final int LATEST = THIRD;
+    /** Release 0.3.1. */
+    public static final int FOURTH = 4;
+
+    public static final int LATEST = FOURTH;
 
     public ProtocolVersion(int version) {
         this(version, null);
