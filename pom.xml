@@ -143,6 +143,7 @@
             <version>3.11.0</version>
             <configuration>
               <java>
+                <includes><include>src/**/*.java</include></includes>
                 <palantirJavaFormat><version>2.89.0</version></palantirJavaFormat>
               </java>
             </configuration>

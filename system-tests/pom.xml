@@ -9,6 +9,10 @@
   <artifactId>twinlog-system-tests</artifactId>
   <description>Tests on real clusters, one process a node.</description>
 
+  <properties>
+    <cases.skip>false</cases.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
@@ -105,10 +109,41 @@
         </configuration>
         <executions>
           <execution>
-            <goals><goal>integration-test</goal><goal>verify</goal></goals>
+            <id>classes</id>
+            <goals><goal>integration-test</goal></goals>
+            <configuration><excludes><exclude>**/CasesIT.java</exclude></excludes></configuration>
+          </execution>
+          <execution>
+            <!-- Most cases have one broker a side, so more of them fit at a time. -->
+            <id>cases</id>
+            <goals><goal>integration-test</goal></goals>
+            <configuration>
+              <skipITs>${cases.skip}</skipITs>
+              <test>CasesIT</test>
+              <forkedProcessTimeoutInSeconds>0</forkedProcessTimeoutInSeconds>
+              <properties>
+                <configurationParameters>
+                  junit.jupiter.execution.parallel.enabled=true
+                  junit.jupiter.execution.parallel.config.dynamic.factor=0.4
+                  junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
+                </configurationParameters>
+              </properties>
+            </configuration>
+          </execution>
+          <execution>
+            <id>verdict</id>
+            <goals><goal>verify</goal></goals>
           </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>chosen-classes</id>
+      <activation><property><name>it.test</name></property></activation>
+      <properties><cases.skip>true</cases.skip></properties>
+    </profile>
+  </profiles>
 </project>

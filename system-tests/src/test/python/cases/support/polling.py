@@ -1,0 +1,51 @@
+"""A librdkafka consumer on a thread of its own, for cases that hold an application up while the link flips."""
+
+import threading
+import time
+
+from confluent_kafka import Consumer, TopicPartition
+
+from lib import QUIET, until, write
+
+
+class Polling(threading.Thread):
+    """`begin` subscribes or assigns. It takes no record while `busy`, and becomes so at a value that starts with `busy_at`."""
+
+    def __init__(self, servers, group, begin, busy_at=None, **settings):
+        super().__init__(daemon=True)
+        self.consumer = Consumer({"bootstrap.servers": servers, "group.id": group, **QUIET, **settings})
+        self.seen, self.busy, self.busy_at = [], False, busy_at
+        begin(self.consumer)
+        self.start()
+
+    def run(self):
+        while True:
+            if self.busy:
+                time.sleep(0.05)
+                continue
+            message = self.consumer.poll(0.2)
+            if message and message.error() is None:
+                self.seen.append(message.value().decode())
+                if self.busy_at and self.seen[-1].startswith(self.busy_at):
+                    self.busy, self.busy_at = True, None
+
+
+def finish(servers, topic, readers, partition=0):
+    """Writes "end" until each list of values has it."""
+    until(
+        lambda: write(servers, topic, ["end"], partition) or time.sleep(1) or all("end" in seen for seen in readers),
+        "the end",
+        120,
+    )
+
+
+def resume(servers, group, topic):
+    """What a new instance reads from the group's commit, or from the start if there is none."""
+    reader = Polling(
+        servers,
+        group,
+        lambda c: c.assign([TopicPartition(topic, 0)]),
+        **{"auto.offset.reset": "earliest", "enable.auto.commit": False},
+    )
+    finish(servers, topic, [reader.seen])
+    return reader.seen

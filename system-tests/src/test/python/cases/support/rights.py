@@ -1,0 +1,83 @@
+"""What a user may really do on a secured sandbox, found by trying it."""
+
+import time
+
+from confluent_kafka import Consumer, KafkaError, TopicPartition
+from confluent_kafka.admin import (
+    AclBindingFilter,
+    AclOperation,
+    AclPermissionType,
+    NewTopic,
+    ResourcePatternType,
+    ResourceType,
+)
+
+from lib import Short, need, until, write
+
+PASSWORD = "secret"
+
+
+def direct(keys, cluster):
+    return keys.p.layout["clusters"][cluster]["direct"]
+
+
+def topic(keys, cluster, name, values=()):
+    keys.root[cluster].create_topics([NewTopic(name, 1, keys.p.brokers)])[name].result(30)
+    if values:
+        port = keys.p.layout["clusters"][cluster]["brokers"][0]["ports"]["DIRECT"]
+        password = [line for line in open(f"{keys.dir}/operator.properties") if "jaas" in line][0].split('"')[3]
+        write(f"127.0.0.1:{port}", name, values, **keys.login("operator", password))
+
+
+def reads(keys, cluster, user, name, password=PASSWORD):
+    """The topic's first value as that user gets it, or None if it is refused."""
+    consumer = Consumer(
+        {
+            "bootstrap.servers": direct(keys, cluster),
+            "group.id": "probe",
+            "enable.auto.commit": False,
+            **keys.login(user, password),
+        }
+    )
+    try:
+        error = consumer.list_topics(name, timeout=20).topics[name].error
+        if error and error.code() == KafkaError.TOPIC_AUTHORIZATION_FAILED:
+            return None
+        consumer.assign([TopicPartition(name, 0, 0)])
+        end = time.monotonic() + 30
+        while time.monotonic() < end:
+            message = consumer.poll(0.2)
+            if message and message.error() is None:
+                return message.value().decode(errors="replace")
+            if message and message.error().code() == KafkaError.TOPIC_AUTHORIZATION_FAILED:
+                return None
+        raise Short(f"inconclusive: {user} got neither a record nor a refusal from {name} on {cluster}")
+    finally:
+        consumer.close()
+
+
+def unset(keys, cluster, user, kind, name, operation="ALL", pattern="LITERAL", permission="ALLOW"):
+    which = AclBindingFilter(
+        ResourceType[kind],
+        name,
+        ResourcePatternType[pattern],
+        f"User:{user}",
+        "*",
+        AclOperation[operation],
+        AclPermissionType[permission],
+    )
+    return keys.root[cluster].delete_acls([which])[which].result(30)
+
+
+def linked(keys, name="eu", writer="east", standby="west", *more):
+    for _ in range(4):  # A witness that has just started may be slow to answer.
+        made = keys.link(name, writer, standby, *more)
+        if made.returncode == 0:
+            break
+    need(made.returncode == 0, f"inconclusive: link create: {made.stderr}")
+    until(lambda: keys.problems(standby, name)[0] == 0, "the standby is ready", 90)
+
+
+def crossed(keys, user):
+    until(lambda: keys.grants("east", user) == keys.grants("west", user), f"the ACLs of {user} cross")
+    time.sleep(1.5)
