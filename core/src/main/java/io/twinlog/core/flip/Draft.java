@@ -22,6 +22,7 @@ final class Draft {
     private Agreement agreement;
     private @Nullable Order order;
     private @Nullable Change change;
+    private boolean whole;
 
     Draft(Link from, Phase... allowed) {
         if (!List.of(allowed).contains(from.phase())) {
@@ -36,6 +37,7 @@ final class Draft {
         agreement = from.state().agreement();
         order = from.state().order();
         change = from.state().change();
+        whole = phase == Phase.FOLLOWING || from.state().whole();
     }
 
     Draft phase(Phase next) {
@@ -46,7 +48,13 @@ final class Draft {
     /** A generation begins unarmed, unless a switchover says otherwise. */
     Draft begin(int nextGeneration) {
         generation = nextGeneration;
-        return term(0).arming(Arming.SOLO);
+        return term(0).arming(Arming.SOLO).notWhole();
+    }
+
+    /** For a standby whose copy must not be opened until it has rejoined. */
+    Draft notWhole() {
+        whole = false;
+        return this;
     }
 
     Draft term(int next) {
@@ -91,7 +99,8 @@ final class Draft {
 
     Transitions.Move because(String reason) {
         long version = from.state().version() + 1;
-        LinkState state = new LinkState(version, phase, generation, term, arming, agreement, order, change);
+        LinkState state = new LinkState(
+                version, phase, generation, term, arming, agreement, order, change, whole && phase == Phase.REJOINING);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

@@ -36,7 +36,7 @@ final class DryRuns {
                     int generation = link.generation() + 1;
                     FlipReport report =
                             Reports.of(link, order, generation, true, lossy ? found : new Findings(), Map.of());
-                    Cuts cuts = found.toCuts(generation, lossy, order.keepsTransactions(), partitions);
+                    Cuts cuts = found.toCuts(generation, lossy, order.keepsTransactions(), false, partitions);
                     return done(Reports.withCuts(report, cuts, site.cluster.topics(link.name())));
                 });
     }

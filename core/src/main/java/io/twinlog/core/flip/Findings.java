@@ -94,13 +94,15 @@ final class Findings {
     }
 
     /** The cuts so far. The rest of the partitions are pending. */
-    Cuts toCuts(int generation, boolean lossy, boolean keepsTransactions, Set<PartitionId> partitions) {
+    Cuts toCuts(
+            int generation, boolean lossy, boolean keepsTransactions, boolean takenBack, Set<PartitionId> partitions) {
         return new Cuts(
                 generation,
                 lossy,
                 new Positions(new HashMap<>(cuts)),
                 uncut(partitions),
                 aborted.stream().map(AbortedTransaction::producerId).collect(Collectors.toSet()),
-                keepsTransactions);
+                keepsTransactions,
+                takenBack);
     }
 }

@@ -75,6 +75,7 @@ final class Promotion {
                         generation,
                         failover && !order.resumes(),
                         order.keepsTransactions(),
+                        order.takesBack(),
                         Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> settling.isEmpty()
                         ? settlePhase(cuts, order)
@@ -167,7 +168,8 @@ final class Promotion {
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
         return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
-            Cuts cuts = found.toCuts(earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), pending);
+            Cuts cuts = found.toCuts(
+                    earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), earlier.takenBack(), pending);
             if (cuts.pending().equals(earlier.pending())) {
                 throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
             }

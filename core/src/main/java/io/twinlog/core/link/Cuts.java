@@ -11,6 +11,7 @@ import java.util.Set;
  * @param pending partitions that could not be cut yet, and stay closed
  * @param abortedProducers the producer IDs whose transactions the cuts have aborted
  * @param keepsTransactions whether the transactions that were open at the cut go on; otherwise the cut aborted them
+ * @param takenBack as {@link Order#takesBack}, for a coordinator that settles after the opening
  */
 public record Cuts(
         int generation,
@@ -18,12 +19,23 @@ public record Cuts(
         Positions positions,
         Set<PartitionId> pending,
         Set<Long> abortedProducers,
-        boolean keepsTransactions) {
+        boolean keepsTransactions,
+        boolean takenBack) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
 
     public Cuts {
         abortedProducers = Objects.requireNonNullElse(abortedProducers, Set.of());
+    }
+
+    public Cuts(
+            int generation,
+            boolean lossy,
+            Positions positions,
+            Set<PartitionId> pending,
+            Set<Long> abortedProducers,
+            boolean keepsTransactions) {
+        this(generation, lossy, positions, pending, abortedProducers, keepsTransactions, false);
     }
 
     public Cuts(int generation, boolean lossy, Positions positions, Set<PartitionId> pending) {

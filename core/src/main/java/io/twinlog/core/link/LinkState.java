@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     the standby's right to be promoted. The standby holds the highest that it has heard of.
  * @param order the flip under way
  * @param change what the writer has yet to agree with the standby; on the other side, what it is cutting its copies for
+ * @param whole whether a standby that is joining again has followed this generation, and still holds what it did then
  */
 public record LinkState(
         long version,
@@ -21,7 +22,20 @@ public record LinkState(
         Arming arming,
         Agreement agreement,
         @Nullable Order order,
-        @Nullable Change change) {
+        @Nullable Change change,
+        boolean whole) {
+    public LinkState(
+            long version,
+            Phase phase,
+            int generation,
+            int term,
+            Arming arming,
+            Agreement agreement,
+            @Nullable Order order,
+            @Nullable Change change) {
+        this(version, phase, generation, term, arming, agreement, order, change, false);
+    }
+
     /** A link at rest. */
     public LinkState(long version, Phase phase, int generation) {
         this(version, phase, generation, 0, Arming.ARMED, new Agreement(0, 0, ""), null, null);

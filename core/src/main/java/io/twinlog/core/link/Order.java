@@ -1,6 +1,7 @@
 package io.twinlog.core.link;
 
 import io.twinlog.core.report.FlipReport;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 
@@ -13,6 +14,8 @@ import java.util.UUID;
  * @param phaseMs the phases that the old writer timed before it handed over
  * @param keepsTransactions whether open transactions cross as they are; otherwise the cut aborts them
  * @param fencedTerm in a handover, the term that the standby had when it held the final point; 0 before release 0.3.0
+ * @param takesBack whether this failover promotes a cluster that has not followed since it last wrote, so that its own
+ *     coordinators may know more than its shadows
  */
 public record Order(
         UUID id,
@@ -22,7 +25,15 @@ public record Order(
         long timeoutMs,
         Map<String, Long> phaseMs,
         boolean keepsTransactions,
-        int fencedTerm) {
+        int fencedTerm,
+        boolean takesBack) {
+    /** As good as none, and every timer can count it. */
+    private static final long LONGEST_TIMEOUT_MS = Duration.ofDays(365).toMillis();
+
+    public Order {
+        timeoutMs = Math.min(timeoutMs, LONGEST_TIMEOUT_MS);
+    }
+
     public Order(
             UUID id,
             FlipReport.Kind kind,
@@ -30,20 +41,24 @@ public record Order(
             boolean vouched,
             long timeoutMs,
             Map<String, Long> phaseMs) {
-        this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false, 0);
+        this(id, kind, orderedBy, vouched, timeoutMs, phaseMs, false, 0, false);
     }
 
     public Order keepingTransactions(boolean keeps) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keeps, fencedTerm);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keeps, fencedTerm, takesBack);
     }
 
     public Order withPhases(Map<String, Long> timed) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions, fencedTerm);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, timed, keepsTransactions, fencedTerm, takesBack);
     }
 
     /** The failover that undoes this switchover. */
     public Order takenBackBy(String whom) {
-        return new Order(id, FlipReport.Kind.FAILOVER, whom, false, 0, Map.of(), keepsTransactions, 0);
+        return new Order(id, FlipReport.Kind.FAILOVER, whom, false, 0, Map.of(), keepsTransactions, 0, true);
+    }
+
+    public Order takingBack(boolean back) {
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, fencedTerm, back);
     }
 
     /** Whether this takes back a handover that nobody wrote under, and so drops and aborts nothing. */
@@ -52,6 +67,6 @@ public record Order(
     }
 
     public Order fencedAt(int term) {
-        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term);
+        return new Order(id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term, takesBack);
     }
 }
