@@ -5,14 +5,18 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.mirror.LostTails;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Overtaking;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Sequences;
 import io.twinlog.core.producers.Sequences.Place;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -35,10 +39,11 @@ import org.jspecify.annotations.Nullable;
  * Keeps an idempotent producer's batches whole and in order across a flip.
  *
  * <p>A failover may lose batches that it saw acknowledged, so it may skip forward once in each partition: while it has no
- * batch of this generation there. The log itself says so, on any replica and after any number of flips. The danger is to
- * take batch n + 1 for the gap while n is still to be retried, so the gap is never crossed on a connection that had a batch
- * refused. The Java client may have n on its way to the old cluster meanwhile; it is told that the batch is out of order,
- * and starts a new epoch by itself. Kafka lets an unknown producer start anywhere, which has the same danger.
+ * batch since then. The log itself says so, on any replica, after any number of flips, and without the link. The danger is
+ * to take batch n + 1 for the gap while n is still to be retried. So a gap is judged only on the retry of the lowest batch
+ * beyond it, and never on a connection that had another batch refused. The Java client may have n on its way to the old
+ * cluster for long; it is told that the batch is out of order, and starts a new epoch by itself. Kafka lets an unknown
+ * producer start anywhere, which has the same danger.
  *
  * <p>Told "out of order", a client numbers its batch anew. So that answer waits while the standby may hold a first copy
  * that an election has discarded here, since a failover would then keep both.
@@ -48,6 +53,10 @@ public final class SequenceGaps implements Component {
     private static final String JAVA_CLIENT = "apache-kafka-java";
     /** Longer than any request to the old writer stays unanswered. */
     private static final long CROSSING_NANOS = TimeUnit.MINUTES.toNanos(10);
+    /** librdkafka's threads race at a change of leader. It retries without limit, while others have few attempts. */
+    private static final int LIBRDKAFKA_REFUSALS = 2;
+    /** A pair's first link begins with generation 1, so lower bands have seen no cut. */
+    private static final int FIRST_FLIPPED_BAND = 2;
 
     private final Broker broker;
     /** A batch outside any transaction is appended by the thread that took its request. */
@@ -57,11 +66,15 @@ public final class SequenceGaps implements Component {
     private final Recent<Lane, Boolean> refused = new Recent<>(MAX_REMEMBERED);
     /** Where the refusal in the making stands for "out of order", which Kafka would log with a stack trace. */
     private final Recent<Lane, Boolean> outOfOrder = new Recent<>(MAX_REMEMBERED);
+    /** Where it only asks for the lowest batch again, and so does not count as {@link #refused}. */
+    private final Recent<Lane, Boolean> recalled = new Recent<>(MAX_REMEMBERED);
     /** On a new connection, the client starts again from its first batch. */
     private final Recent<String, Boolean> toClose = new Recent<>(MAX_REMEMBERED);
 
     /** The batches of unknown Java producers that were refused once, to see whether they come first. */
     private final Recent<Batch, Boolean> deferred = new Recent<>(MAX_REMEMBERED);
+
+    private final Overtaking<Gap> overtaking = new Overtaking<>(MAX_REMEMBERED);
 
     /** By producer ID, the other clients' transactional writes. Another thread appends them, once they are verified. */
     private final Recent<Long, RequestContext> transactors = new Recent<>(MAX_REMEMBERED);
@@ -70,7 +83,17 @@ public final class SequenceGaps implements Component {
 
     private record Lane(String connection, TopicPartition partition) {}
 
-    private record Batch(TopicPartition partition, int generation, long producerId, short epoch, int firstSequence) {}
+    private record Gap(TopicPartition partition, int leaderEpoch, long producerId, short epoch, long lastOffset) {
+        int band() {
+            return EpochBands.bandOf(leaderEpoch);
+        }
+    }
+
+    private record Batch(Gap gap, int firstSequence) {
+        TopicPartition partition() {
+            return gap.partition();
+        }
+    }
 
     public SequenceGaps(Broker broker) {
         this.broker = broker;
@@ -94,20 +117,33 @@ public final class SequenceGaps implements Component {
             int firstSequence) {
         Place place = place(last, epoch, firstSequence);
         Broker broker = Broker.running();
-        Link link =
-                place == Place.ORDINARY || broker == null ? null : broker.view().linkOfTopic(partition.topic());
-        if (broker == null || link == null) {
+        if (place == Place.ORDINARY || broker == null) {
+            return false;
+        }
+        int leaderEpoch = broker.server()
+                .replicaManager()
+                .getPartitionOrException(partition)
+                .getLeaderEpoch();
+        Gap gap = new Gap(partition, leaderEpoch, last.producerId(), epoch, last.lastDataOffset());
+        Link link = broker.view().linkOfTopic(partition.topic());
+        if (link == null && (gap.band() < FIRST_FLIPPED_BAND || Internal.isInternal(partition.topic()))) {
             return false;
         }
         SequenceGaps gaps = broker.service(SequenceGaps.class);
-        Batch batch = new Batch(partition, link.generation(), last.producerId(), epoch, firstSequence);
-        if (last.currentTxnFirstOffset().isPresent()) {
-            return false;
+        Batch batch = new Batch(gap, firstSequence);
+        boolean unknown = last.producerEpoch() == Sequences.NONE;
+        boolean begun = last.currentTxnFirstOffset().isPresent();
+        if (!begun && verification == null) {
+            return place == Place.AHEAD && gaps.mayCross(link, batch, unknown);
         }
-        if (verification != null) {
-            return !verification.supportsEpochBump() && gaps.mayBegin(link, batch, last);
+        RequestContext other = gaps.transactors.get(last.producerId());
+        if (other != null && place == Place.AHEAD) {
+            gaps.checkComesFirst(other, batch);
         }
-        return place == Place.AHEAD && gaps.mayCross(link, batch, last);
+        return !begun
+                && verification != null
+                && !verification.supportsEpochBump()
+                && gaps.mayBegin(link, batch, unknown, other);
     }
 
     static Place place(ProducerStateEntry last, short epoch, int firstSequence) {
@@ -122,66 +158,80 @@ public final class SequenceGaps implements Component {
      * For a transaction's first batch in a partition, under transaction version 1. A producer that kept its identity through
      * an abort may be ahead by what a failover lost, or behind by what it took for failed. Java's takes a new one.
      */
-    private boolean mayBegin(Link link, Batch batch, ProducerStateEntry last) {
-        if (!Handover.wasPromoted(broker.view(), link)) {
+    private boolean mayBegin(@Nullable Link link, Batch batch, boolean unknown, @Nullable RequestContext other) {
+        if (batch.gap().band() < FIRST_FLIPPED_BAND) {
             return false;
         }
-        boolean unknown = last.producerEpoch() == Sequences.NONE;
-        RequestContext other = transactors.get(batch.producerId());
-        if (other != null && (unknown || bandAt(batch.partition(), last.lastDataOffset()) < link.generation())) {
+        if (other != null && (unknown || followsCut(link, batch.gap(), cuts -> !cuts.keepsTransactions()))) {
             checkNoneRefused(other, batch.partition());
             return true;
         }
         // Its first batch may be on its way to the old writer, or its state has expired. It retries none but the first.
         if (unknown && System.nanoTime() - promotedNanos < CROSSING_NANOS && deferred.put(batch, true) == null) {
-            throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+            throw earlierFirst();
         }
         return false;
     }
 
-    private boolean mayCross(Link link, Batch batch, ProducerStateEntry last) {
+    private boolean mayCross(@Nullable Link link, Batch batch, boolean unknown) {
         TopicPartition partition = batch.partition();
         RequestContext client = sender.get();
-        if (client != null) {
-            checkNoneRefused(client, partition);
-        }
-        // The fence refuses batches on a link's first writer too.
-        boolean unknown = last.producerEpoch() == Sequences.NONE;
-        if (client == null || !(unknown || Handover.wasPromoted(broker.view(), link))) {
-            checkLossIsFinal(link, partition);
+        if (client != null && !isJava(client)) {
+            checkComesFirst(client, batch);
+            if (unknown || followsCut(link, batch.gap(), cuts -> false)) {
+                return true;
+            }
+        } else if (link == null) {
             return false;
-        }
-        Lane lane = new Lane(client.connectionId, partition);
-        if (unknown && isJava(client) && broker.service(LostTails.class).mayReturn(link, partition)) {
+        } else if (client != null && unknown && broker.service(LostTails.class).mayReturn(link, partition)) {
             // It may only have been idle, and must not wait for the standby. It retries none but its first open batch.
             if (deferred.put(batch, true) != null) {
                 return true;
             }
-        } else if (isJava(client) || (!unknown && bandAt(partition, last.lastDataOffset()) >= link.generation())) {
-            checkLossIsFinal(link, partition);
-            outOfOrder.put(lane, true);
-        } else {
-            return true;
+            throw earlierFirst();
         }
-        throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+        if (link != null && broker.service(LostTails.class).mayReturn(link, partition)) {
+            throw new NotLeaderOrFollowerException("The standby may still hold this batch.");
+        }
+        if (client == null) {
+            return false;
+        }
+        outOfOrder.put(new Lane(client.connectionId, partition), true);
+        throw earlierFirst();
+    }
+
+    /**
+     * Whether a cut since the producer's last batch may explain a gap. Only the last cut is known, so any earlier one may.
+     *
+     * @param explains whether a cut that lost nothing does
+     */
+    private boolean followsCut(@Nullable Link link, Gap gap, Predicate<Cuts> explains) {
+        UnifiedLog log = broker.server().replicaManager().localLogOrException(gap.partition());
+        int cutsSince = gap.band() - Math.max(FIRST_FLIPPED_BAND - 1, bandAt(log, gap.lastOffset()));
+        Cuts last = link == null ? null : broker.view().cuts(link).orElse(null);
+        return cutsSince > 1 || (cutsSince == 1 && (last == null || last.lossy() || explains.test(last)));
+    }
+
+    /** Not "out of order" yet, at which librdkafka would renumber its batches or abort. */
+    private void checkComesFirst(RequestContext client, Batch batch) {
+        checkNoneRefused(client, batch.partition());
+        int refusals = isLibrdkafka(client) ? LIBRDKAFKA_REFUSALS : 1;
+        if (!overtaking.comesFirst(batch.gap(), batch.firstSequence(), refusals, System.nanoTime())) {
+            recalled.put(new Lane(client.connectionId, batch.partition()), true);
+            throw earlierFirst();
+        }
     }
 
     /** Told "out of order" here, librdkafka would renumber the refused batches too, of which one may be stored. */
     private void checkNoneRefused(RequestContext client, TopicPartition partition) {
         if (refused.get(new Lane(client.connectionId, partition)) != null) {
             toClose.put(client.connectionId, true);
-            throw new NotLeaderOrFollowerException("An earlier batch must come first.");
+            throw earlierFirst();
         }
     }
 
-    private void checkLossIsFinal(Link link, TopicPartition partition) {
-        if (broker.service(LostTails.class).mayReturn(link, partition)) {
-            throw new NotLeaderOrFollowerException("The standby may still hold this batch.");
-        }
-    }
-
-    private int bandAt(TopicPartition partition, long offset) {
-        return bandAt(broker.server().replicaManager().localLogOrException(partition), offset);
+    private static NotLeaderOrFollowerException earlierFirst() {
+        return new NotLeaderOrFollowerException("An earlier batch must come first.");
     }
 
     static int bandAt(UnifiedLog log, long offset) {
@@ -212,7 +262,7 @@ public final class SequenceGaps implements Component {
     }
 
     private void noteTransactor(ProduceRequest produce, RequestContext client) {
-        if (produce.transactionalId() == null || broker.links().isEmpty()) {
+        if (produce.transactionalId() == null) {
             return;
         }
         produce.data().topicData().stream()
@@ -229,7 +279,8 @@ public final class SequenceGaps implements Component {
                 if (partition.errorCode() != Errors.NONE.code()
                         && partition.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
                     String name = Acknowledgements.topicName(broker.view(), topic);
-                    if (broker.view().linkOfTopic(name) != null) {
+                    if (broker.view().linkOfTopic(name) != null
+                            || broker.view().image().topics().getTopic(name) != null) {
                         noteRefusal(request.context(), new TopicPartition(name, partition.index()), partition);
                     }
                 }
@@ -240,7 +291,7 @@ public final class SequenceGaps implements Component {
 
     private void noteRefusal(RequestContext client, TopicPartition partition, PartitionProduceResponse answer) {
         Lane lane = new Lane(client.connectionId, partition);
-        if (!isJava(client)) {
+        if (!isJava(client) && recalled.remove(lane) == null) {
             refused.put(lane, true);
         }
         if (outOfOrder.remove(lane) != null) {

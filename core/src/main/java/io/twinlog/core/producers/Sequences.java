@@ -19,6 +19,10 @@ public final class Sequences {
 
     private Sequences() {}
 
+    static boolean isBefore(int sequence, int other) {
+        return ((sequence - other) & Integer.MAX_VALUE) >= HALF_THE_CIRCLE;
+    }
+
     public static Place place(short lastEpoch, int lastSequence, short epoch, int firstSequence) {
         if (epoch != lastEpoch) {
             return epoch > lastEpoch && firstSequence > 0 ? Place.AHEAD : Place.ORDINARY;

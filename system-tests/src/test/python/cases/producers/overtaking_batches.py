@@ -1,0 +1,88 @@
+"""Batch n + 1 reaches a new writer before batch n, as librdkafka's can. It must not be stored across the gap, and
+no producer may be told to abort for it. A gap that a failover left is still crossed, also once the link is deleted."""
+
+from confluent_kafka import KafkaException, Producer
+
+from lib import QUIET, Short, main, need, pair, read, say, until
+from wire import HUNG_UP, NOT_LEADER, OUT_OF_ORDER, Wire
+
+PLAIN, UNKNOWN, BEGUN, BEGINNING, SKIPPING, GAPPED, FORGOTTEN, LATE = range(8)
+
+
+def store(wire, partition, sequence):
+    until(lambda: wire.produce("pay", sequence, partition) == 0, f"batch {sequence} in partition {partition}")
+
+
+def overtake(wire, partition, first):
+    """Two batches come before `first`, and then all three are retried in order. Gives what went wrong."""
+    stored, codes = -1, []
+    for wave in [[first + 1, first + 2]] + [[first, first + 1, first + 2]] * 5:
+        for sequence in (s for s in wave if s > stored):
+            codes.append((sequence, wire.produce("pay", sequence, partition)))
+            stored = sequence if codes[-1][1] == 0 else stored
+    say(partition, codes)
+    taken = [sequence for sequence, code in codes if code == 0]
+    sound = taken == [first, first + 1, first + 2] and all(code in (0, NOT_LEADER, HUNG_UP) for _, code in codes)
+    return [] if sound else [f"partition {partition}: {codes}"]
+
+
+def check():
+    with pair() as p:
+        p.topics(pay=8, probe=1)
+        east, west = (p.layout["clusters"][name]["clients"] for name in ("east", "west"))
+        plain, begun, beginning = Wire(east, 777), Wire(east, name="begun"), Wire(east, name="beginning")
+        store(plain, PLAIN, 0)
+        store(plain, SKIPPING, 0)
+        for wire, partition in ((begun, BEGUN), (beginning, BEGINNING)):
+            need(wire.start() == 0 and wire.add("pay", partition) == 0, "inconclusive: no transaction")
+            store(wire, partition, 0)
+        need(beginning.end(True) == 0, "inconclusive: no commit")
+        p.settle()
+
+        p.command("switchover", p.west)
+        until(lambda: Wire(west, 1).produce("probe", 0) == 0, "west takes writes")
+        for wire in (plain, begun, beginning):
+            wire.move(west)
+        need(beginning.add("pay", BEGINNING) == 0, "inconclusive: no second transaction")
+        wrong = overtake(plain, PLAIN, 1) + overtake(plain, UNKNOWN, 0)
+        wrong += overtake(begun, BEGUN, 1) + overtake(beginning, BEGINNING, 1)
+        retries = [plain.produce("pay", 2, SKIPPING) for _ in range(5)]
+        if 0 in retries or OUT_OF_ORDER not in retries:
+            wrong.append(f"a gap that no loss explains: {retries}")
+        need(not wrong, f"after a switchover: {wrong}")
+        need(begun.end(True) == 0 and beginning.end(True) == 0, "a transaction cannot commit")
+
+        errors = []
+        real = Producer({"bootstrap.servers": p.clients, "enable.idempotence": True, **QUIET})
+
+        def send(value):
+            try:
+                real.produce("pay", value, partition=LATE, on_delivery=lambda error, _: error and errors.append(error))
+                need(real.flush(60) == 0 and not errors, f"the send of '{value}' failed: {errors}")
+            except (KafkaException, SystemError) as fatal:
+                raise Short(f"the producer died at '{value}': {fatal.__cause__ or fatal}") from None
+
+        send("kept")
+        store(plain, GAPPED, 0)
+        until(lambda: p.command("status", p.east)["promotable"], "east is promotable")
+        until(lambda: read(p.east, "pay", GAPPED) and read(p.east, "pay", LATE), "east has the records")
+        p.act("cut", "west", "--to", "east")
+        send("lost")
+        store(plain, GAPPED, 1)
+        store(plain, FORGOTTEN, 0)
+        p.act("kill", "west")
+        p.command("failover", p.east)
+        until(lambda: Wire(east, 2).produce("probe", 0) == 0, "east takes writes")
+        plain.move(east)
+        wrong = overtake(plain, GAPPED, 2) + overtake(plain, FORGOTTEN, 1)
+        need(not wrong, f"after a failover: {wrong}")
+
+        p.command("link delete", p.east)
+        send("next")
+        logs = [read(p.east, "pay", partition) for partition in (PLAIN, BEGUN, BEGINNING, GAPPED, LATE)]
+        whole = ["r0", "r1", "r2", "r3"]
+        need(logs == [whole, whole, whole, ["r0", "r2", "r3", "r4"], ["kept", "next"]], f"the logs hold {logs}")
+        return "every batch is stored in order"
+
+
+main(check)
