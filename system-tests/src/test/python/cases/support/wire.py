@@ -89,3 +89,9 @@ class Wire:
 
     def end(self, commit):
         return self.coordinate(26, 2, self.identity() + bytes([commit]), 4)
+
+    def timeout_ms(self):
+        """The transaction timeout that the coordinator has for this name."""
+        self.coordinate(65, 0, b"\0\x02" + bytes([len(self.name) + 1]) + self.name.encode() + b"\0", 6)
+        state = 9 + len(self.name)
+        return struct.unpack_from(">i", self.answer, state + self.answer[state])[0]

@@ -8,6 +8,7 @@ import io.twinlog.core.lease.GrantReads;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -15,6 +16,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.producers.Promoted;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import io.twinlog.core.sync.LinkRules;
@@ -104,6 +106,7 @@ final class LinkStore {
             AgentFeature.require(log.quorum(), batch);
         } else if (current != null) {
             deleted.add(current);
+            notePromotion(current, batch);
             dropShadows(current.spec(), batch);
             if (links.size() == 1) {
                 AgentFeature.release(batch);
@@ -123,6 +126,14 @@ final class LinkStore {
             log.hurry();
         }
         return new Store.Committed(true, next);
+    }
+
+    private void notePromotion(Link deleted, Batch batch) {
+        Map<String, String> settings = log.quorum().settings(LinkView.STATE);
+        if (StateCodec.attachment(settings, deleted.name(), Cuts.KEY).isPresent()) {
+            String json = Json.write(new Promoted(deleted.name(), deleted.generation()));
+            write(StateCodec.changes(settings, Promoted.OWNER, Map.of(Promoted.KEY, json)), batch);
+        }
     }
 
     CompletableFuture<Done> dropShadows(Store.DropShadows call) {

@@ -159,7 +159,6 @@ public final class AbortableErrors {
 
     /** Also for unlinked topics, since a transactional ID belongs to no link. */
     private boolean softens(Request request) {
-        LinkView view = broker.view();
-        return !prefersFencing(request) && view.links().stream().anyMatch(link -> Handover.wasPromoted(view, link));
+        return !prefersFencing(request) && Handover.hasFlipped(broker.view());
     }
 }

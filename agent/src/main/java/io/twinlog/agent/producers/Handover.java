@@ -11,6 +11,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Promoted;
 import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Problem;
 import java.time.Duration;
@@ -53,6 +54,7 @@ public final class Handover implements Component {
     public Handover(Broker broker) {
         this.broker = broker;
         new ReturningProducers(broker, this).register();
+        new StalledOffsets(broker).register();
         broker.provide(Owners.class, new Owners(broker));
         broker.health().register(this::report);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
@@ -75,6 +77,12 @@ public final class Handover implements Component {
     /** Whether this cluster writes a link because of a flip. */
     static boolean wasPromoted(LinkView view, Link link) {
         return view.cuts(link).isPresent();
+    }
+
+    /** Whether producers from before a flip may turn up here. They outlast the link. */
+    static boolean hasFlipped(LinkView view) {
+        return view.links().stream().anyMatch(link -> wasPromoted(view, link))
+                || view.attachment(Promoted.OWNER, Promoted.KEY, Promoted.class).isPresent();
     }
 
     /** Whether the shadow may hold open transactions that a coordinator has yet to take over. */

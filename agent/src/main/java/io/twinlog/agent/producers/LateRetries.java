@@ -3,7 +3,7 @@ package io.twinlog.agent.producers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.sync.FalseRetries;
-import io.twinlog.core.link.Link;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Sequences.Place;
 import java.io.IOException;
@@ -51,9 +51,10 @@ public final class LateRetries implements Component {
             return Optional.empty();
         }
         UnifiedLog log = FalseRetries.appendedLog();
-        return broker.view().linkOfTopic(log.topicPartition().topic()) == null
-                ? Optional.empty()
-                : broker.service(LateRetries.class).find(log, last, sent);
+        return SequenceGaps.isOrWasLinked(
+                        broker.view(), log.topicPartition(), log.latestEpoch().orElse(-1))
+                ? broker.service(LateRetries.class).find(log, last, sent)
+                : Optional.empty();
     }
 
     /** A client that numbers its batches anew after an abort must not have one taken for a batch that the cut aborted. */
@@ -64,8 +65,9 @@ public final class LateRetries implements Component {
             return Optional.of(stored);
         }
         UnifiedLog log = FalseRetries.appendedLog();
-        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
-        if (link == null || SequenceGaps.bandAt(log, stored.lastOffset()) >= link.generation()) {
+        int leaderEpoch = log.latestEpoch().orElse(-1);
+        if (!SequenceGaps.isOrWasLinked(broker.view(), log.topicPartition(), leaderEpoch)
+                || SequenceGaps.bandAt(log, stored.lastOffset()) >= EpochBands.bandOf(leaderEpoch)) {
             return Optional.of(stored);
         }
         return last.batchMetadata().stream()

@@ -46,7 +46,6 @@ import scala.runtime.BoxedUnit;
  */
 final class ReturningProducers {
     private static final int MAX_REMEMBERED = 100_000;
-    private static final int DEFAULT_TIMEOUT_MS = 60_000;
     /** From this version of EndTxn on, the answer carries the producer's next ID and epoch. */
     private static final short END_GIVES_IDENTITY = 5;
 
@@ -92,7 +91,7 @@ final class ReturningProducers {
         var state = Shard.coordinator(broker).transactionManager().getTransactionState(asked.id());
         if (state.isLeft()) {
             // Left to Kafka, the load could end first, and Kafka would fence a producer that is yet to be carried over.
-            return !promoted().isEmpty()
+            return Handover.hasFlipped(broker.view())
                     && isAuthorized(request, asked)
                     && fail(request, state.swap().toOption().get());
         }
@@ -172,7 +171,7 @@ final class ReturningProducers {
     private boolean receive(Request request, TransactionRequest asked, @Nullable Entry entry) {
         if (entry == null) {
             // The ID was first used in the records that a failover lost.
-            return !promoted().isEmpty() && mustAbort(request, asked, null);
+            return Handover.hasFlipped(broker.view()) && mustAbort(request, asked, null);
         }
         Interruption interruption = entry.id().interruption();
         if (interruption == null) {
@@ -220,7 +219,8 @@ final class ReturningProducers {
             return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : AbortableErrors.lostIdentity(request));
         }
         if (givesIdentity) {
-            int timeoutMs = entry == null ? DEFAULT_TIMEOUT_MS : entry.timeoutMs();
+            // Only a producer's start carries its timeout, and a shorter one than it asked for would end it.
+            int timeoutMs = entry == null ? Integer.MAX_VALUE : entry.timeoutMs();
             return renew(request, asked, entry, Math.min(longestTimeoutMs(), timeoutMs));
         }
         aborted.put(Identity.of(asked), generations());

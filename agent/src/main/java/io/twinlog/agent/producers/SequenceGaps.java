@@ -126,7 +126,7 @@ public final class SequenceGaps implements Component {
                 .getLeaderEpoch();
         Gap gap = new Gap(partition, leaderEpoch, last.producerId(), epoch, last.lastDataOffset());
         Link link = broker.view().linkOfTopic(partition.topic());
-        if (link == null && (gap.band() < FIRST_FLIPPED_BAND || Internal.isInternal(partition.topic()))) {
+        if (!isOrWasLinked(broker.view(), partition, leaderEpoch)) {
             return false;
         }
         SequenceGaps gaps = broker.service(SequenceGaps.class);
@@ -144,6 +144,12 @@ public final class SequenceGaps implements Component {
                 && verification != null
                 && !verification.supportsEpochBump()
                 && gaps.mayBegin(link, batch, unknown, other);
+    }
+
+    /** What a cut owes producers outlasts the link, and so does the band of the partition's leader epochs. */
+    static boolean isOrWasLinked(LinkView view, TopicPartition partition, int leaderEpoch) {
+        return view.linkOfTopic(partition.topic()) != null
+                || (EpochBands.bandOf(leaderEpoch) >= FIRST_FLIPPED_BAND && !Internal.isInternal(partition.topic()));
     }
 
     static Place place(ProducerStateEntry last, short epoch, int firstSequence) {
