@@ -35,7 +35,7 @@ public interface ControllerCalls {
     /** Where the link takes no writes: does now what Kafka's balancing of leaders would do later, unless that is off. */
     record ElectPreferred(LinkVersion link, List<PartitionId> partitions) implements Call<Applied> {}
 
-    /** Creates one of Twinlog's own topics, unless it exists. Clients cannot, or they could choose its settings. */
+    /** Creates one of Twinlog's own topics, or adds the settings that it lacks. Clients cannot, or they could choose its settings. */
     record CreateOwnTopic(String name, int partitions, short replicas, Map<String, String> settings)
             implements Call<Applied> {}
 

@@ -130,11 +130,21 @@ final class MirrorTopics {
         try {
             if (quorum.topicId(call.name()).isEmpty()) {
                 batch.offer(planTopic(call.name(), call.partitions(), call.replicas(), call.settings()));
+            } else {
+                batch.offer(addMissing(call.name(), call.settings()));
             }
         } catch (ApiException e) {
             throw new NoAnswer("cannot create " + call.name() + ": " + e.getMessage());
         }
         return Map.of();
+    }
+
+    private List<ApiMessageAndVersion> addMissing(String topic, Map<String, String> settings) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        Map<String, Map.Entry<AlterConfigOp.OpType, String>> changes = new TreeMap<>();
+        settings.forEach((key, value) -> changes.put(key, Map.entry(AlterConfigOp.OpType.SET, value)));
+        changes.keySet().removeAll(quorum.settings(resource).keySet());
+        return policies.without(() -> quorum.planSettings(resource, changes));
     }
 
     List<ApiMessageAndVersion> planTopic(String name, int partitions, short replicas, Map<String, String> settings) {

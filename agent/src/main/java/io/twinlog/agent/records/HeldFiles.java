@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -36,7 +37,10 @@ final class HeldFiles {
         this.disks = disks;
     }
 
-    /** Kafka deletes the segments after a cut, so a link keeps each. It truncates the one with the cut, whose tail is copied. */
+    /**
+     * Blocks until the files are synced. Kafka deletes the segments after a cut, so a link keeps each. It truncates the
+     * one with the cut, whose tail is copied.
+     */
     void keep(UUID key, UnifiedLog log, long start, long end) throws IOException {
         for (LogSegment segment : List.copyOf(log.logSegments(start, end))) {
             Path to = Path.of(
@@ -51,7 +55,11 @@ final class HeldFiles {
                     copy(segment.log(), 0, to);
                 }
             }
+            try (FileChannel kept = FileChannel.open(to, StandardOpenOption.WRITE)) {
+                kept.force(true);
+            }
         }
+        Utils.flushDir(Path.of(log.parentDir()));
     }
 
     private static void copy(FileRecords from, int position, Path to) throws IOException {

@@ -11,6 +11,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Suffix;
@@ -137,7 +138,7 @@ final class HeldRanges {
                 id,
                 UUID.randomUUID(),
                 link.name(),
-                link.generation(),
+                Saved.generationOf(link),
                 LinkView.id(topicId),
                 range,
                 epochBefore(log, range.suffixEnd()),

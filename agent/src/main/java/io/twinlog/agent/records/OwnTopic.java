@@ -15,11 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 
-/** A compacted topic of Twinlog's own, replicated like the cluster's group offsets. Nothing in it expires. */
+/** A compacted topic of Twinlog's own, replicated like the cluster's group offsets. Nothing in it expires, and each replica syncs each append. */
 final class OwnTopic {
     private static final int MOST_SHARED_BYTES = 128 << 10;
 
@@ -70,8 +71,9 @@ final class OwnTopic {
         return leaders;
     }
 
+    /** Also gives a topic of an earlier release the setting that syncs it. */
     void createIfMissing() {
-        if (exists()) {
+        if (exists() && isSynced()) {
             return;
         }
         short replicas = broker.server().config().groupCoordinatorConfig().offsetsTopicReplicationFactor();
@@ -88,6 +90,9 @@ final class OwnTopic {
                 String.valueOf(64 << 20),
                 TopicConfig.SEGMENT_BYTES_CONFIG,
                 String.valueOf(128 << 20),
+                // What it holds may be the only copy, as soon as an append is answered.
+                TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
+                "1",
                 // Purged records leave the disk within a day.
                 TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG,
                 String.valueOf(TimeUnit.HOURS.toMillis(12)));
@@ -96,6 +101,14 @@ final class OwnTopic {
                         Address.CONTROLLER,
                         new ControllerCalls.CreateOwnTopic(name, partitions, replicas, settings),
                         LogCalls.TIMEOUT);
+    }
+
+    private boolean isSynced() {
+        return broker.view()
+                .image()
+                .configs()
+                .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, name))
+                .containsKey(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG);
     }
 
     /** Blocks until the entry is replicated, and returns its offset. Release 0.1.0 reads only a batch's first piece. */

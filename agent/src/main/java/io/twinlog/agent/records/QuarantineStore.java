@@ -130,7 +130,7 @@ final class QuarantineStore implements Quarantine {
             return new Saved(
                     id,
                     link.name(),
-                    link.generation(),
+                    Saved.generationOf(link),
                     System.currentTimeMillis(),
                     topicId,
                     range,
@@ -232,7 +232,7 @@ final class QuarantineStore implements Quarantine {
     private Piece read(Quarantined.ReadQuarantine call, Caller caller) {
         Record record = stored(call.storePartition(), call.piece())
                 .orElseThrow(() -> new Refusal("That part of the quarantine has been purged; list it again."));
-        Piece piece = Packet.read(Utils.toArray(record.value()), Piece.class);
+        Piece piece = piece(record);
         RequestContext context = caller.context();
         if (context == null
                 || !broker.requests()
@@ -243,6 +243,10 @@ final class QuarantineStore implements Quarantine {
                     caller.principal() + " may not read these quarantined records; grant it READ on their topic.");
         }
         return piece;
+    }
+
+    private static Piece piece(Record stored) {
+        return Packet.read(Utils.toArray(stored.value()), Piece.class);
     }
 
     private Optional<Record> stored(int partition, long offset) {
@@ -275,6 +279,8 @@ final class QuarantineStore implements Quarantine {
             Optional<String> attempt = saved.pieces().stream()
                     .findFirst()
                     .flatMap(first -> stored(saved.storePartition(), first))
+                    // A power failure under an earlier release may have given the offset to another range.
+                    .filter(record -> piece(record).savedId().equals(saved.id()))
                     .map(record -> Utils.utf8(record.key()).split("/", 2)[0]);
             Quarantined.Transactions parts = saved.transactions();
             if (parts != null && !parts.committers().isEmpty()) {

@@ -6,15 +6,20 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.mirror.DeletedSuffixes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.TopicPlan;
 import io.twinlog.core.sync.TopicSpec;
@@ -106,6 +111,22 @@ final class Orphans {
         return suffixes;
     }
 
+    /** On an old writer: what the failover lost of topics that the new one has deleted since goes to quarantine too. */
+    List<Suffix> dropSuffixes(Link link, List<TopicSpec> deleted, WriterCatalog.Offer writer, boolean dryRun) {
+        Order order = link.state().order();
+        Set<PartitionId> partitions = partitions(deleted.stream()
+                .filter(topic -> writer.deleted().contains(topic.id()))
+                .toList());
+        if (partitions.isEmpty()
+                || writer.deletedCuts() == null
+                || broker.view().protocol() < ProtocolVersion.FOURTH
+                || !(link.phase() == Phase.DEPOSED || (order != null && order.kind() == FlipReport.Kind.REJOIN))) {
+            return List.of();
+        }
+        return everywhere(
+                new DeletedSuffixes.DropSuffixes(link.at(), partitions, writer.deletedCuts(), dryRun), partitions);
+    }
+
     private List<Suffix> everywhere(Call<Steps.Reconciled> call, Set<PartitionId> needed) {
         Set<PartitionId> pending = new HashSet<>(needed);
         List<Suffix> suffixes = new ArrayList<>();
@@ -114,7 +135,7 @@ final class Orphans {
             suffixes.addAll(answer.suffixes());
         }
         if (!pending.isEmpty()) {
-            throw new NoAnswer(pending.size() + " partitions that the writer never got are not yet in quarantine");
+            throw new NoAnswer(pending.size() + " partitions that the writer does not have are not yet in quarantine");
         }
         return suffixes;
     }

@@ -152,10 +152,8 @@ record Failover(
         successor.events().stream()
                 .filter(event -> event.kind().equals("cut") && event.generation() == generation)
                 .forEach(event -> reported.addAll(event.ranges()));
-        List<Held> held = held(
-                successor,
-                saved -> (saved.generation() == generation || saved.generation() == generation - 1)
-                        && reported.contains(saved.range()));
+        List<Held> held =
+                held(successor, saved -> saved.generation() == generation && reported.contains(saved.range()));
         checkKept(reported, held, unknown);
         return held;
     }

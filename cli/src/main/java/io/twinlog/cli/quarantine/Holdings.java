@@ -44,6 +44,7 @@ final class Holdings {
     synchronized List<Saved> ranges() {
         if (ranges == null) {
             ranges = cluster.ask(new Quarantined.ListQuarantine(link)).ranges().stream()
+                    .map(this::refiled)
                     .sorted(Comparator.comparingInt(Saved::generation)
                             .thenComparing(saved -> saved.range().topic())
                             .thenComparingInt(saved -> saved.range().partition())
@@ -51,6 +52,16 @@ final class Holdings {
                     .toList();
         }
         return ranges;
+    }
+
+    /** Release 0.3.0 filed what a failover cut off under the generation before. */
+    private Saved refiled(Saved saved) {
+        int next = saved.generation() + 1;
+        boolean cut = saved.transactions() == null
+                && flip(saved.link(), FlipReport.Kind.FAILOVER, next)
+                        .filter(failover -> failover.ranges().contains(saved.range()))
+                        .isPresent();
+        return cut ? saved.filedUnder(saved.link(), next) : saved;
     }
 
     synchronized Quarantined.AllReads notes() {

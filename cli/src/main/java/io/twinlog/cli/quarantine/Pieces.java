@@ -2,9 +2,11 @@ package io.twinlog.cli.quarantine;
 
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.ReadQuarantine;
+import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.call.Unsupported;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,9 +31,17 @@ final class Pieces {
         }
     }
 
-    byte[] fetch(int storePartition, long piece) {
-        ReadQuarantine read = new ReadQuarantine(storePartition, piece);
-        String leader = leaders.get(storePartition);
+    byte[] fetch(Saved saved, long offset) {
+        Quarantined.Piece piece = fetch(new ReadQuarantine(saved.storePartition(), offset));
+        if (!piece.savedId().equals(saved.id())) {
+            throw new Refusal("A power failure has destroyed the records of " + saved.id()
+                    + "; remove it with 'twinlog quarantine purge --id'.");
+        }
+        return piece.batches();
+    }
+
+    private Quarantined.Piece fetch(ReadQuarantine read) {
+        String leader = leaders.get(read.storePartition());
         if (leader != null) {
             try {
                 return inTurn(leader, () -> cluster.askBroker(Endpoint.parse(leader), read));
@@ -42,11 +52,11 @@ final class Pieces {
         return inTurn("", () -> cluster.ask(read));
     }
 
-    private byte[] inTurn(String broker, Supplier<Quarantined.Piece> call) {
+    private Quarantined.Piece inTurn(String broker, Supplier<Quarantined.Piece> call) {
         Semaphore turns = calls.computeIfAbsent(broker, first -> new Semaphore(CALLS_A_BROKER, true));
         turns.acquireUninterruptibly();
         try {
-            return call.get().batches();
+            return call.get();
         } finally {
             turns.release();
         }

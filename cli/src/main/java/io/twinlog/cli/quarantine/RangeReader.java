@@ -49,7 +49,7 @@ final class RangeReader {
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
     static RangeReader of(Pieces source, Saved saved, Map<Long, String> names) {
-        LongFunction<byte[]> fetch = piece -> source.fetch(saved.storePartition(), piece);
+        LongFunction<byte[]> fetch = piece -> source.fetch(saved, piece);
         if (!isSmall(saved)) {
             return new RangeReader(saved, fetch, names);
         }

@@ -26,7 +26,10 @@ final class Selection {
     @Nullable
     Integer partition;
 
-    @Option(names = "--generation", paramLabel = "N", description = "Only what was saved in this generation.")
+    @Option(
+            names = "--generation",
+            paramLabel = "N",
+            description = "Only what was dropped in this generation, or by the failover that began it.")
     @Nullable
     Integer generation;
 

@@ -1,6 +1,7 @@
 package io.twinlog.core.call;
 
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ public interface Quarantined {
     /**
      * A saved range of one partition.
      *
-     * @param generation the link's generation when it was saved
+     * @param generation see {@link #generationOf}
      * @param pieces where its batches lie in the quarantine topic, in order
      * @param replay what has been replayed; null if nothing was ever tried
      * @param transactions null unless an old writer saved it at its rejoin, in release 0.3.0 or later
@@ -32,12 +33,21 @@ public interface Quarantined {
             List<Long> pieces,
             @Nullable Replay replay,
             @Nullable Transactions transactions) {
+        /** What a link's drops are filed under now. A cut belongs to the generation that its flip begins. */
+        public static int generationOf(Link link) {
+            return link.phase() == Phase.PROMOTING ? link.state().localBand() : link.generation();
+        }
+
         /** The same records may be dropped again later, from an old disk. */
         public Saved droppedIn(Link now) {
+            return filedUnder(now.name(), generationOf(now));
+        }
+
+        public Saved filedUnder(String linkName, int linkGeneration) {
             return new Saved(
                     id,
-                    now.name(),
-                    now.generation(),
+                    linkName,
+                    linkGeneration,
                     timeMs,
                     topicId,
                     range,

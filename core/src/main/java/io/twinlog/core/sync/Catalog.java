@@ -4,6 +4,7 @@ import io.twinlog.core.link.Shadow;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -15,6 +16,12 @@ import java.util.stream.Collectors;
  */
 public record Catalog(
         List<TopicSpec> topics, List<TopicSpec> coordinatorLogs, Map<String, String> defaults, int brokers) {
+    public Catalog {
+        defaults = new TreeMap<>(defaults);
+        // Kafka converts log.retention.hours=-1 like any other number of hours, and then refuses that on a topic.
+        defaults.computeIfPresent("retention.ms", (key, value) -> value.trim().startsWith("-") ? "-1" : value);
+    }
+
     public Optional<TopicSpec> source(Shadow shadow) {
         return coordinatorLogs.stream()
                 .filter(log -> log.name().equals(shadow.sourceTopic()))

@@ -54,6 +54,13 @@ class TopicPlanTest {
     }
 
     @Test
+    void aDefaultOfMinusOneHoursKeepsRecordsForEver() {
+        Catalog forEver = new Catalog(List.of(), List.of(), Map.of("retention.ms", "-3600000"), 3);
+        Catalog week = new Catalog(List.of(), List.of(), Map.of("retention.ms", "604800000"), 3);
+        assertThat(TopicSettings.inherited(forEver, week)).isEqualTo(Map.of("retention.ms", "-1"));
+    }
+
+    @Test
     void theWritersDefaultsCrossOverUnlessTheStandbysAreSafer() {
         Catalog strict = new Catalog(List.of(), List.of(), Map.of("retention.ms", "1", "min.insync.replicas", "2"), 3);
         Catalog lax = new Catalog(List.of(), List.of(), Map.of("retention.ms", "2", "min.insync.replicas", "1"), 3);
