@@ -2,12 +2,13 @@
 
 import asyncio
 import json
+import subprocess
 import threading
 import time
 
 from confluent_kafka import Producer
 
-from lib import BASE, QUIET, attempt
+from lib import BASE, QUIET, TWINLOG, attempt, need
 
 SPARE = BASE + 70  # ports for a case's own servers
 
@@ -128,3 +129,39 @@ class Gateway:
 
     def close(self):
         Gateway.loop.call_soon_threadsafe(lambda: [end.close() for end in (self.server, *self.ends)])
+
+
+class Log:
+    """What a cluster's first broker logs from now on."""
+
+    def __init__(self, p, cluster):
+        self.file, self.text = open(f"{nodes(p, cluster)[0]['dir']}/node.log"), ""
+        self.file.seek(0, 2)
+
+    def wait_for(self, words, seconds=60):
+        end = time.monotonic() + seconds
+        while words not in self.text:
+            need(time.monotonic() < end, f"inconclusive: not logged within {seconds} s: {words}")
+            self.text += self.file.read()
+            time.sleep(0.001)
+
+
+def pids(p, cluster):
+    """For a signal that must not wait for a command to start."""
+    both = p.layout["clusters"][cluster]
+    return [int(open(f"{node['dir']}/pid").read().split()[0]) for node in both["brokers"] + both["controllers"]]
+
+
+def begin(*args):
+    """A command that runs in the background."""
+    return subprocess.Popen(
+        [TWINLOG, *map(str, args)],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    )
+
+
+def writers(p):
+    return [name for name in ("east", "west") if p.command("status", getattr(p, name))["takes_writes"]]

@@ -54,7 +54,7 @@ public final class Protocol implements Component {
         this.broker = broker;
         leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
         driverLoop = broker.threads().loop("driver");
-        driver = new Driver(broker.network(), driverLoop, broker, new HistoryArchive(broker), UUID::randomUUID);
+        driver = new Driver(broker.network(), driverLoop, broker, leases, new HistoryArchive(broker), UUID::randomUUID);
         broker.provide(WitnessTransport.class, witness::call);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
         broker.provide(LeaseTimes.class, link -> leases.left(link.spec().id(), link.generation()));

@@ -4,13 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Done;
-import io.twinlog.core.call.Operator;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.sync.Names;
 import java.time.Duration;
@@ -36,71 +35,120 @@ final class AutoFailover {
 
     private final Job job;
     private final Link link;
-    private final Pilot pilot;
     private final Driver.Archive archive;
     private final FailoverPolicy policy;
+    private final FailoverOrder failover;
     private boolean recorded;
+
+    /** @param leftMs of the writer's last lease; positive also if the answers are too old to act on */
+    private record Sight(
+            Standing witness,
+            long leftMs,
+            long roundTripMs,
+            @Nullable Long lossMs) {}
 
     AutoFailover(Job job, Pilot pilot, Driver.Archive archive) {
         this.job = job;
         this.link = job.link;
-        this.pilot = pilot;
         this.archive = archive;
         policy = link.spec().failover();
+        failover = FailoverOrder.unordered(job, pilot);
     }
 
-    CompletableFuture<Done> run() {
-        if (policy.automatic() != FailoverPolicy.Mode.OFF && link.state().promotable() && job.site.cluster.isDriver()) {
+    /** Beside the job of any standby. */
+    void start() {
+        if (policy.automatic() != FailoverPolicy.Mode.OFF && link.state().hold() == null) {
             watch();
         }
-        return completedFuture(Done.DONE);
     }
 
-    /** The heartbeat's answers show a writer that falls silent, and when to look closely. */
+    /** For a following standby that holds. */
+    CompletableFuture<?> decideAgain() {
+        return new Hold(job)
+                .end(
+                        look().thenApply(sight -> new Hold.Look(
+                                sight.witness(),
+                                sight.leftMs() <= 0 && objection(sight).isEmpty())),
+                        failover,
+                        order());
+    }
+
+    /** The heartbeat's answers show a writer that falls silent. A deputy may become the driver at any turn. */
     private void watch() {
         Renewals last = job.contacts.renewals();
-        if (last != null && last.quietMs() >= LeaseRules.silence(link.spec()).toMillis()) {
-            look().exceptionally(failure -> RECHECK).thenCompose(job::sleep).thenRun(this::watch);
+        boolean drives = job.site.cluster.isDriver();
+        boolean able = last != null && link.state().promotable();
+        CompletableFuture<Duration> pause;
+        if (drives
+                && last != null
+                && able
+                && last.quietMs() >= LeaseRules.silence(link.spec()).toMillis()) {
+            pause = look().thenCompose(this::decide);
+        } else if (drives && !able && job.contacts.peerIsGone(policy.leaseMs())) {
+            pause = withhold(inability());
         } else {
-            job.doing(null);
-            recorded &= last == null;
-            job.sleep(RECHECK.dividedBy(4)).thenRun(this::watch);
+            job.withheld = null;
+            recorded &= last == null && !job.contacts.peerLine.answers();
+            pause = completedFuture(RECHECK.dividedBy(4));
         }
+        pause.exceptionally(failure -> RECHECK).thenCompose(job::sleep).thenRun(this::watch);
     }
 
-    /** Ends with the time until the next look. */
-    private CompletableFuture<Duration> look() {
+    private String inability() {
+        if (link.phase() == Phase.REJOINING) {
+            return "it has not finished joining";
+        }
+        if (!link.state().promotable()) {
+            return "its writer has not armed this standby";
+        }
+        return job.contacts.witnessLine.answers() ? "its controller does not answer" : "the witness does not answer";
+    }
+
+    private CompletableFuture<Sight> look() {
         long askedNanos = job.site.loop.nanos();
         CompletableFuture<KeptUntil> kept = job.call(
                         Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
                 .exceptionally(failure -> KeptUntil.UNKNOWN);
         return kept.thenCompose(known -> job.contacts.tellWitness(link)).thenCompose(witness -> {
             long roundTripMs = millisSince(askedNanos);
-            return job.contacts.askController(link).thenCompose(own -> {
+            return job.contacts.askController(link).thenApply(own -> {
                 long leftMs = Renewals.of(own, witness).leftMs();
-                if (leftMs > 0 || millisSince(askedNanos) > STALE_MS) {
-                    return completedFuture(Duration.ofMillis(Math.max(1, leftMs - roundTripMs)));
-                }
+                long tookMs = millisSince(askedNanos);
                 Long ageMs = kept.join().ageMs();
-                Long lossMs = ageMs == null ? null : Math.max(0, ageMs + millisSince(askedNanos) + leftMs);
-                return decide(witness, lossMs).thenApply(decided -> RECHECK);
+                Long lossMs = ageMs == null ? null : Math.max(0, ageMs + tookMs + leftMs);
+                return new Sight(witness, tookMs > STALE_MS ? Math.max(1, leftMs) : leftMs, roundTripMs, lossMs);
             });
         });
     }
 
-    private CompletableFuture<?> decide(Standing witness, @Nullable Long lossMs) {
-        FailoverOrder failover = new FailoverOrder(
-                job.site, pilot, link, new Operator.StartFlip(link.name(), Kind.FAILOVER, false, 0, false));
-        Optional<String> objection = objection(lossMs).or(() -> failover.objection(witness));
+    /** Ends with the time until the next look. */
+    private CompletableFuture<Duration> decide(Sight sight) {
+        if (sight.leftMs() > 0) {
+            return completedFuture(Duration.ofMillis(Math.max(1, sight.leftMs() - sight.roundTripMs())));
+        }
+        Optional<String> objection = objection(sight);
         if (objection.isPresent()) {
-            return record("failover-withheld", "not failing over by itself, since " + objection.get());
+            return withhold(objection.get());
         }
-        String losing = "losing at most " + lossMs + " ms of writes";
         if (policy.automatic() == FailoverPolicy.Mode.OBSERVE) {
-            return record("failover-observed", "only observing, and would have failed over, " + losing);
+            return record(
+                    "failover-observed",
+                    "only observing, and would have failed over, losing at most " + sight.lossMs() + " ms of writes");
         }
-        Order order = new Order(job.site.randomIds.get(), Kind.FAILOVER, ORDERED_BY, false, 0, Map.of());
-        return failover.seal(order);
+        CompletableFuture<?> stored = Hold.isUnderstood(job) ? Hold.begin(job) : failover.seal(order());
+        return stored.thenApply(next -> RECHECK);
+    }
+
+    private Order order() {
+        return new Order(job.site.randomIds.get(), Kind.FAILOVER, ORDERED_BY, false, 0, Map.of());
+    }
+
+    private Optional<String> objection(Sight sight) {
+        return objection(sight.lossMs()).or(() -> failover.objection(sight.witness()));
+    }
+
+    private CompletableFuture<Duration> withhold(String reason) {
+        return record("failover-withheld", "not failing over by itself, since " + reason);
     }
 
     private Optional<String> objection(@Nullable Long lossMs) {
@@ -125,15 +173,18 @@ final class AutoFailover {
     }
 
     /** Once for each silence. */
-    private CompletableFuture<?> record(String kind, String what) {
-        job.doing(what);
+    private CompletableFuture<Duration> record(String kind, String what) {
+        job.withheld = what;
         if (recorded) {
-            return completedFuture(Done.DONE);
+            return completedFuture(RECHECK);
         }
-        String summary = "The writer's lease ran out. This cluster was " + what + ".";
+        String summary = "The writer stopped renewing its lease. This cluster was " + what + ".";
         return job.site
                 .onLoop(archive.record(Logbook.occurrence(job.site, link, kind, summary)))
-                .thenRun(() -> recorded = true);
+                .thenApply(done -> {
+                    recorded = true;
+                    return RECHECK;
+                });
     }
 
     private long millisSince(long nanos) {

@@ -6,7 +6,6 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,7 @@ final class Diagnosis {
         diagnosis.checkPhase();
         diagnosis.checkContacts();
         diagnosis.checkLimits();
-        diagnosis.checkAutoFailover(pilot.activity());
+        diagnosis.checkAutoFailover(pilot.withheld());
         Link peer = contacts.livePeer();
         boolean standby = link.phase().mirrors();
         Renewals renewals = standby ? contacts.renewals() : null;
@@ -166,8 +165,7 @@ final class Diagnosis {
                         new Problem("generations", left <= 0, text, "Move its traffic to new topics in a new link."));
     }
 
-    /** @param activity of a following standby, only why it has not failed over */
-    private void checkAutoFailover(@Nullable String activity) {
+    private void checkAutoFailover(@Nullable String withheld) {
         String ailment = link.state().inOffice()
                 ? contacts.ownAilment()
                 : contacts.peerIs(LinkState::inOffice) ? contacts.peersAilment() : null;
@@ -178,11 +176,11 @@ final class Diagnosis {
                     "The writer renews its lease, but " + ailment + ". No failover starts by itself.",
                     "Repair it, or run 'twinlog failover --depose-live-writer' on the standby."));
         }
-        if (link.phase() == Phase.FOLLOWING && activity != null) {
+        if (withheld != null) {
             problems.add(new Problem(
                     "failover-withheld",
                     false,
-                    "The writer's lease has run out. This cluster is " + activity + ".",
+                    "The writer has stopped renewing its lease. This cluster is " + withheld + ".",
                     "Bring the writer back, or run 'twinlog failover' here."));
         }
         FailoverPolicy policy = link.spec().failover();

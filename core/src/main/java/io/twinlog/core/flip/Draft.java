@@ -9,6 +9,7 @@ import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The next state of a link while {@link Transitions} writes it. What is not set stays as it was. */
@@ -23,6 +24,7 @@ final class Draft {
     private @Nullable Order order;
     private @Nullable Change change;
     private boolean whole;
+    private @Nullable UUID hold;
 
     Draft(Link from, Phase... allowed) {
         if (!List.of(allowed).contains(from.phase())) {
@@ -54,6 +56,12 @@ final class Draft {
     /** For a standby whose copy must not be opened until it has rejoined. */
     Draft notWhole() {
         whole = false;
+        return this;
+    }
+
+    /** It lasts only until the next transition. */
+    Draft hold(UUID next) {
+        hold = next;
         return this;
     }
 
@@ -100,7 +108,16 @@ final class Draft {
     Transitions.Move because(String reason) {
         long version = from.state().version() + 1;
         LinkState state = new LinkState(
-                version, phase, generation, term, arming, agreement, order, change, whole && phase == Phase.REJOINING);
+                version,
+                phase,
+                generation,
+                term,
+                arming,
+                agreement,
+                order,
+                change,
+                whole && phase == Phase.REJOINING,
+                hold);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

@@ -34,6 +34,12 @@ final class FailoverOrder {
         this.call = call;
     }
 
+    /** For a failover that nobody has ordered. */
+    static FailoverOrder unordered(Job job, Pilot pilot) {
+        return new FailoverOrder(
+                job.site, pilot, job.link, new Operator.StartFlip(job.link.name(), Kind.FAILOVER, false, 0, false));
+    }
+
     CompletableFuture<Progress> store(Order order) {
         if (isRepeat()) {
             return completedFuture(

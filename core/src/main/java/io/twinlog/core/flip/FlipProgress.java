@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator.FollowFlip;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.link.Link;
@@ -57,10 +58,25 @@ final class FlipProgress {
         pilots.drive(false);
         return site.await(() -> Logbook.unfinishedCuts(site, link).isEmpty(), LATE_CUTS_WAIT)
                 .thenCompose(allCut -> pilots.of(link).times.opening())
-                .thenApply(timed -> new Progress(link.name(), call.generation(), "done", report(link, call)))
+                .thenCompose(timed -> call.kind() == Kind.REJOIN ? completedFuture(link) : onceWriting(link, call))
+                .thenApply(now -> new Progress(link.name(), call.generation(), "done", report(now, call)))
                 .thenCompose(done -> site.await(
                                 () -> Logbook.waiting(site, link).isEmpty(), LONGEST_WAIT)
                         .thenApply(recorded -> done));
+    }
+
+    /** A generation that has had a lease is never taken back by a timeout, so success cannot be undone by one. */
+    private CompletableFuture<Link> onceWriting(Link link, FollowFlip call) {
+        return site.await(() -> !site.lacksLease(link.spec().id()), LONGEST_WAIT)
+                .thenApply(woken -> {
+                    Link now = site.named(call.link());
+                    if (site.lacksLease(now.spec().id())) {
+                        throw new NoAnswer(
+                                "This cluster has opened link '" + now.name() + "', but takes no writes until the "
+                                        + "other cluster or the witness grants it a lease; see 'twinlog status'.");
+                    }
+                    return now;
+                });
     }
 
     private static boolean isOver(Link link, FollowFlip call) {
@@ -92,9 +108,11 @@ final class FlipProgress {
             return stored.map(report -> Logbook.complete(site, link, report))
                     .orElseGet(() -> Reports.of(link, none, call.generation(), false, new Findings(), Map.of()));
         }
+        boolean overtaken = link.phase() == Phase.REJOINING && !link.state().whole();
         boolean takenBack = link.phase() == Phase.DEPOSED
+                || overtaken
                 || (stored.isEmpty() && link.phase().mirrors());
-        if (call.kind() == Kind.SWITCHOVER && takenBack && !link.state().justHandedOver()) {
+        if (takenBack && !link.state().justHandedOver()) {
             throw new Refusal("The other cluster has taken link '" + link.name() + "' back, and is its writer; "
                     + "'twinlog history' there has the report.");
         }
@@ -111,7 +129,8 @@ final class FlipProgress {
         return pilots.contacts(link).exchange(link, true).thenApply(news -> {
             Link writer = news.link();
             if (writer == null || (writer.phase() == Phase.WRITING && writer.generation() == link.generation())) {
-                throw Words.switchoverAbandoned(link);
+                String unfit = pilots.of(link).unfit;
+                throw unfit == null ? Words.switchoverAbandoned(link) : new Refusal(unfit);
             }
             return Done.DONE;
         });

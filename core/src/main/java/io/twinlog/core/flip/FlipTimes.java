@@ -49,7 +49,7 @@ final class FlipTimes {
 
     /** A broker that does not answer is waited for only briefly: this delays the report, and nothing else. */
     void opened(Link link, Timeline promotion) {
-        opening = Rounds.askAll(site, new DriverCalls.ConfirmView(link.at()), Site.QUICK)
+        opening = Rounds.askAll(site, new DriverCalls.ConfirmView(link.at(), true), Site.QUICK)
                 .handle((all, failure) -> {
                     promotion.lap("open");
                     openedGeneration = link.generation();

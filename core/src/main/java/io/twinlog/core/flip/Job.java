@@ -34,6 +34,10 @@ final class Job {
     final Link link;
     final Contacts contacts;
     final Timeline timeline;
+    /** Why a standby whose writer is silent has not failed over by itself. */
+    @Nullable
+    String withheld;
+
     private boolean dropped;
     private @Nullable String activity;
     private @Nullable String obstacle;

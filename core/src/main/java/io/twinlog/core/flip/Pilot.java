@@ -13,6 +13,7 @@ import io.twinlog.core.link.Ticket;
 import io.twinlog.core.report.FlipReport;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,14 @@ final class Pilot {
 
     final Contacts contacts;
     final FlipTimes times;
+    /** Why this standby turned the last switchover down, if it did. */
+    @Nullable
+    String unfit;
+
     private final Site site;
     private final UUID id;
     private final Driver.Archive archive;
+    private final PauseWatch pauses;
     private @Nullable Job job;
     private @Nullable FinalPoint finalPoint;
     private boolean reacting;
@@ -35,7 +41,8 @@ final class Pilot {
 
     private record FinalPoint(Ticket fenced, Positions ends) {}
 
-    Pilot(Site site, UUID id, Driver.Archive archive) {
+    Pilot(Site site, UUID id, Driver.Archive archive, PauseWatch pauses) {
+        this.pauses = pauses;
         this.site = site;
         this.id = id;
         this.archive = archive;
@@ -45,7 +52,12 @@ final class Pilot {
 
     @Nullable
     String activity() {
-        return job == null ? null : job.activity();
+        return job == null ? null : Optional.ofNullable(job.activity()).orElse(job.withheld);
+    }
+
+    @Nullable
+    String withheld() {
+        return job == null ? null : job.withheld;
     }
 
     /** @param heartbeat whether to trade news, and repeat what failed, even if the link has not changed */
@@ -101,16 +113,22 @@ final class Pilot {
     private CompletableFuture<Done> run(Job next) {
         Order order = next.link.state().order();
         Change change = next.link.state().change();
+        if (next.link.phase().mirrors() && !next.link.state().takingBack()) {
+            new AutoFailover(next, this, archive).start();
+        }
         if (change != null && next.link.state().releasing()) {
             return new Release(next, archive).run(change).thenApply(ended -> Done.DONE);
         }
         CompletableFuture<?> work =
                 switch (next.link.phase()) {
                     case WRITING -> new Upkeep(next, archive).run();
-                    case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order)).run();
+                    case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order), pauses).run();
                     case REJOINING -> new Rejoin(next, archive).run(this);
                     case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order), endsFor(next.link, order));
-                    case FOLLOWING -> new AutoFailover(next, this, archive).run();
+                    case FOLLOWING ->
+                        next.link.state().hold() == null
+                                ? completedFuture(Done.DONE)
+                                : new AutoFailover(next, this, archive).decideAgain();
                     case DEPOSED -> completedFuture(Done.DONE);
                 };
         return work.thenApply(ended -> Done.DONE);

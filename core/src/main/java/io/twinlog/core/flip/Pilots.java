@@ -9,6 +9,8 @@ import java.util.UUID;
 
 /** The pilot of each link, for as long as this broker is the driver. */
 final class Pilots {
+    final PauseWatch pauses;
+
     private final Site site;
     private final Driver.Archive archive;
     private final Deputy deputy;
@@ -18,10 +20,11 @@ final class Pilots {
         this.site = site;
         this.archive = archive;
         deputy = new Deputy(site);
+        pauses = new PauseWatch(site);
     }
 
     Pilot of(Link link) {
-        return pilots.computeIfAbsent(link.spec().id(), id -> new Pilot(site, id, archive));
+        return pilots.computeIfAbsent(link.spec().id(), id -> new Pilot(site, id, archive, pauses));
     }
 
     Contacts contacts(Link link) {
@@ -29,6 +32,7 @@ final class Pilots {
     }
 
     void drive(boolean heartbeat) {
+        pauses.observe();
         if (heartbeat) {
             deputy.check();
         }

@@ -32,15 +32,18 @@ final class Rejoin {
     }
 
     /** It lets the writer open and clients cross, so that its epoch jump does not slow the brokers that redirect clients. */
-    CompletableFuture<Link> run(Pilot pilot) {
-        TakeBack takeBack = new TakeBack(job);
+    CompletableFuture<?> run(Pilot pilot) {
+        TakeBack takeBack = new TakeBack(job, pilot);
         LinkVersion at = link.at();
         Order order = link.state().order();
         if (order != null && link.state().takingBack()) {
             return takeBack.finish(order);
         }
+        if (order != null && link.state().hold() != null) {
+            return takeBack.decide(order);
+        }
         if (order != null && link.state().justHandedOver()) {
-            takeBack.afterTimeout(order, pilot);
+            takeBack.afterTimeout(order);
         }
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()

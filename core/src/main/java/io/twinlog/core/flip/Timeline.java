@@ -52,9 +52,9 @@ final class Timeline {
         return Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nanos() - startNanos)));
     }
 
-    /** Comes before the handover is stored. */
+    /** Comes before each attempt to store the handover. The first counts, since any may be the one that worked. */
     void handingOver() {
-        handoverNanos = loop.nanos();
+        handoverNanos = handoverNanos == null ? (Long) loop.nanos() : handoverNanos;
     }
 
     /** Null unless this driver handed over. */

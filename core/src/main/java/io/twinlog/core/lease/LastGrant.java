@@ -4,6 +4,7 @@ package io.twinlog.core.lease;
 final class LastGrant {
     private long nanos;
     private long untilNanos;
+    private long count;
 
     LastGrant(long startNanos) {
         nanos = startNanos;
@@ -13,8 +14,13 @@ final class LastGrant {
     /** @param leaseMs as the request named it */
     void granted(long nowNanos, long leaseMs) {
         long until = nowNanos + LeaseRules.outlast(leaseMs).toNanos();
+        count++;
         nanos = nowNanos;
         untilNanos = until - untilNanos > 0 ? until : untilNanos;
+    }
+
+    long count() {
+        return count;
     }
 
     long quietMs(long nowNanos) {

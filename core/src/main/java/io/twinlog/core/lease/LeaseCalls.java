@@ -60,6 +60,7 @@ public interface LeaseCalls {
      * @param boot set only if the cluster's state was read, linearizably, after the witness named this boot; that makes
      *     the call an introduction
      * @param mirrors whether the cluster is the standby of the floor's generation; false before release 0.3.0
+     * @param seal if set, asks to end the floor's generation
      */
     record TellWitness(
             Seat seat,
@@ -67,13 +68,19 @@ public interface LeaseCalls {
             Ticket floor,
             boolean alone,
             @Nullable UUID boot,
-            boolean mirrors) implements Call<Standing> {
+            boolean mirrors,
+            @Nullable Seal seal)
+            implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
 
         public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
-            this(seat, clusterId, floor, alone, boot, false);
+            this(seat, clusterId, floor, alone, boot, false, null);
+        }
+
+        public TellWitness sealing(Seal wanted) {
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
@@ -85,9 +92,13 @@ public interface LeaseCalls {
                     state.ticket(),
                     alone,
                     boot,
-                    state.phase().mirrors() && !state.takingBack());
+                    state.phase().mirrors() && !state.takingBack(),
+                    null);
         }
     }
+
+    /** A seal that the witness makes only if its boot and its count of grants are still those of a {@link Standing}. */
+    record Seal(UUID hold, UUID boot, long grants) {}
 
     /**
      * All that the witness knows of a link.
@@ -97,6 +108,8 @@ public interface LeaseCalls {
      * @param aloneAt the highest ticket under which a writer said that it grants its own leases
      * @param quietMs for at least this long it has granted nothing to the caller's peer; 0 from release 0.1.0
      * @param leftMs until the last lease that it gave that peer has run out; null before release 0.3.0
+     * @param grants how many it has given that peer
+     * @param sealedFor the hold of the last {@link Seal} that it made; never set before release 0.3.1
      */
     record Standing(
             UUID boot,
@@ -104,7 +117,9 @@ public interface LeaseCalls {
             Set<String> heard,
             Ticket aloneAt,
             long quietMs,
-            @Nullable Long leftMs) {
+            @Nullable Long leftMs,
+            long grants,
+            @Nullable UUID sealedFor) {
         public long left() {
             return LeaseRules.left(quietMs, leftMs);
         }

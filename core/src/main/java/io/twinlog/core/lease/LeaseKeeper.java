@@ -9,11 +9,9 @@ import io.twinlog.core.lease.LeaseCalls.AskStandby;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
 import io.twinlog.core.lease.LeaseCalls.Seat;
-import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import java.util.HashMap;
@@ -56,7 +54,7 @@ public final class LeaseKeeper {
 
     private final Map<UUID, LeaseCalls.Alone> alone = new ConcurrentHashMap<>();
     private final Map<UUID, Long> askedAtVersion = new HashMap<>();
-    private final Map<UUID, Long> promotingSinceNanos = new HashMap<>();
+    private volatile Runnable onGained = () -> {};
     private long ticks;
 
     public LeaseKeeper(Network network, Loop loop, LocalCluster cluster) {
@@ -77,6 +75,11 @@ public final class LeaseKeeper {
         return lease != null && lease.generation() == generation
                 ? Duration.ofNanos(Math.max(0, lease.untilNanos() - loop.nanos()))
                 : Duration.ZERO;
+    }
+
+    /** The listener hears, on any thread, of each grant to a broker that had no lease. */
+    public void onGained(Runnable listener) {
+        onGained = listener;
     }
 
     public void start() {
@@ -120,11 +123,10 @@ public final class LeaseKeeper {
         witnessGranted.retainAll(present);
         askedAtVersion.keySet().retainAll(present);
         alone.keySet().retainAll(present);
-        promotingSinceNanos.keySet().retainAll(present);
     }
 
     private void renew(Link link) {
-        if (!LeaseRules.wantsLease(link.state()) || isStuckInSwitchover(link)) {
+        if (!LeaseRules.wantsLease(link.state())) {
             return;
         }
         LinkSpec spec = link.spec();
@@ -134,7 +136,11 @@ public final class LeaseKeeper {
         Lease asked = new Lease(ticket.generation(), loop.nanos() + leaseMs * 1_000_000);
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
+                boolean held = holds(spec.id(), asked.generation());
                 leases.merge(spec.id(), asked, Lease::later);
+                if (!held) {
+                    onGained.run();
+                }
             }
         };
         boolean needed = !witnessGranted.remove(spec.id());
@@ -151,15 +157,6 @@ public final class LeaseKeeper {
                 witnessGranted.add(spec.id());
             }
         }));
-    }
-
-    private boolean isStuckInSwitchover(Link link) {
-        if (link.phase() != Phase.PROMOTING || link.state().arming() != Arming.ARMED) {
-            promotingSinceNanos.remove(link.spec().id());
-            return false;
-        }
-        long since = promotingSinceNanos.computeIfAbsent(link.spec().id(), id -> loop.nanos());
-        return loop.nanos() - since > LeaseRules.LEASED_PROMOTION.toNanos();
     }
 
     private CompletableFuture<Grant> askOwnController(UUID id, Ticket ticket) {

@@ -1,5 +1,6 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
@@ -15,12 +16,6 @@ public final class LeaseRules {
 
     /** Outlasts any lease asked for before it began, though two clocks' rates differ by up to 2%. */
     public static final Duration WAIT = LEASE.plusMillis(80);
-
-    /**
-     * For how long a switchover's new writer renews leases before it has opened. If it is stuck, its grantors then fall
-     * silent, and the old writer can take the link back.
-     */
-    public static final Duration LEASED_PROMOTION = Duration.ofMillis(1500);
 
     private LeaseRules() {}
 
@@ -43,9 +38,12 @@ public final class LeaseRules {
         return Duration.ofMillis(link.failover().leaseMs() / 8);
     }
 
-    /** A new writer's brokers get their first lease during the promotion, so that it opens without a gap. */
+    /**
+     * A failover's brokers get their first lease during the promotion, so that it opens without a gap. Those of an armed
+     * switchover wait until it has opened, so that a stuck one can be taken back with nothing written.
+     */
     static boolean wantsLease(LinkState state) {
-        return state.inOffice() || state.phase() == Phase.PROMOTING;
+        return state.inOffice() || (state.phase() == Phase.PROMOTING && state.arming() != Arming.ARMED);
     }
 
     /** Whether a cluster in this state grants to its own brokers. The state must come from a linearizable read. */
@@ -55,7 +53,7 @@ public final class LeaseRules {
 
     /** Whether a cluster in this state grants to the other's brokers. The state must come from a linearizable read. */
     static boolean standbyGrants(LinkState standby, Ticket ticket) {
-        return standby.phase().mirrors() && isCurrent(standby, ticket);
+        return standby.phase().mirrors() && standby.hold() == null && isCurrent(standby, ticket);
     }
 
     private static boolean isCurrent(LinkState state, Ticket ticket) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The witness's whole logic. It keeps nothing on disk, because a disk could be old: it seals at once, and grants to a
@@ -40,6 +41,9 @@ public final class WitnessLedger {
 
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
+
+        @Nullable
+        UUID sealedFor;
 
         Entry(UUID boot, long bootNanos) {
             this.boot = boot;
@@ -103,12 +107,23 @@ public final class WitnessLedger {
             seats.remove(seats.keySet().iterator().next());
         }
         LastGrant last = seat.heard.getOrDefault(told.clusterId(), new LastGrant(seat.bootNanos));
+        LeaseCalls.Seal seal = told.seal();
+        Ticket next = new Ticket(told.floor().generation() + 1, 0);
+        if (seal != null
+                && seal.boot().equals(seat.boot)
+                && seal.grants() == last.count()
+                && next.atLeast(seat.floor)) {
+            seat.floor = next;
+            seat.sealedFor = seal.hold();
+        }
         return new Standing(
                 seat.boot,
                 seat.floor,
                 Set.copyOf(seat.heard.keySet()),
                 seat.aloneAt,
                 last.quietMs(now),
-                last.leftMs(now));
+                last.leftMs(now),
+                last.count(),
+                seat.sealedFor);
     }
 }

@@ -1,6 +1,7 @@
 package io.twinlog.core.link;
 
 import io.twinlog.core.report.FlipReport;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param order the flip under way
  * @param change what the writer has yet to agree with the standby; on the other side, what it is cutting its copies for
  * @param whole whether a standby that is joining again has followed this generation, and still holds what it did then
+ * @param hold names a standby's pause in granting leases, in which it decides whether to fail over by itself
  */
 public record LinkState(
         long version,
@@ -23,7 +25,8 @@ public record LinkState(
         Agreement agreement,
         @Nullable Order order,
         @Nullable Change change,
-        boolean whole) {
+        boolean whole,
+        @Nullable UUID hold) {
     public LinkState(
             long version,
             Phase phase,
@@ -33,7 +36,7 @@ public record LinkState(
             Agreement agreement,
             @Nullable Order order,
             @Nullable Change change) {
-        this(version, phase, generation, term, arming, agreement, order, change, false);
+        this(version, phase, generation, term, arming, agreement, order, change, false, null);
     }
 
     /** A link at rest. */

@@ -76,7 +76,7 @@ class TransitionsTest {
 
     @Test
     void aMoveThatTheTableLacksIsAnError() {
-        assertThatThrownBy(() -> Transitions.reopen(link(Phase.REJOINING, 5, 0, Arming.SOLO)))
+        assertThatThrownBy(() -> Transitions.reopen(link(Phase.REJOINING, 5, 0, Arming.SOLO), ""))
                 .isInstanceOf(IllegalStateException.class);
         assertThatThrownBy(() -> Transitions.seal(link(Phase.REJOINING, 5, 0, Arming.ARMED), ORDER))
                 .isInstanceOf(IllegalStateException.class);

@@ -76,6 +76,16 @@ final class Faults {
         }
     }
 
+    /** Just as the other cluster decides to take over from it. */
+    void returnInTheNickOfTime(SimCluster cluster) {
+        if (!world.calm && world.random.nextBoolean()) {
+            world.note(() -> cluster.id + " is back");
+            cluster.brokers.forEach(broker -> broker.confinedUntil = 0);
+            cluster.controllerDownUntil = 0;
+            world.network.heal();
+        }
+    }
+
     /** It may lose the line first, and then writes on for longer than its standby can know. */
     void isolateRegion() {
         SimCluster cluster = world.anyCluster();

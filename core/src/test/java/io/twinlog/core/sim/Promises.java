@@ -4,12 +4,15 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +38,10 @@ final class Promises {
         RECONCILED_BEFORE_FOLLOWING,
         /** A standby fails over by itself only if it is allowed to, and within the bound on the loss. */
         AUTOMATIC_ONLY_WITHIN_BOUND,
+        /** No write follows an automatic failover's seal, and a generation that a timeout takes back never had one. */
+        UNORDERED_SEAL_STOPS_NO_WRITER,
+        /** A flip's command succeeds only if its cluster has been able to write. */
+        SUCCESS_ONLY_IF_WRITING,
         /** P5: a take-back keeps open transactions only if nobody has written since, or ended them. */
         RESUMES_ONLY_IF_UNTOUCHED,
         /** A call fails only with a refusal or for want of an answer. */
@@ -63,6 +70,7 @@ final class Promises {
     int restores;
     int resumed;
     int automatic;
+    int timedOut;
     private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
     boolean oneWriterWaived;
@@ -72,6 +80,7 @@ final class Promises {
     private final Map<Integer, Long> written = new HashMap<>();
     private final Map<Integer, Long> copied = new HashMap<>();
     private final Map<Integer, Long> losslessCut = new HashMap<>();
+    private final Map<Integer, Long> writtenAtSeal = new HashMap<>();
     private final Map<SimBroker, Long> exposures = new HashMap<>();
     private final List<Promoted> promotions = new ArrayList<>();
 
@@ -171,6 +180,7 @@ final class Promises {
             return;
         }
         highestGeneration = Math.max(highestGeneration, now.generation());
+        noteUnorderedSeal(was, now);
         if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
             opened(cluster, was, cuts(after));
         } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.FOLLOWING) {
@@ -189,6 +199,31 @@ final class Promises {
                         .entrySet()
                         .containsAll(cuts(before).positions().byPartition().entrySet())) {
             fail(Invariant.CUT_IS_FINAL, cuts(before) + " became " + cuts(after));
+        }
+    }
+
+    private void noteUnorderedSeal(Link was, Link now) {
+        Order order = now.state().order();
+        if (order == null || now.state().ticket().equals(was.state().ticket())) {
+            return;
+        }
+        if (order.orderedBy().equals("the switchover's timeout")) {
+            timedOut++;
+            writtenAtSeal.put(now.generation(), 0L);
+        } else if (order.orderedBy().equals("automatic failover") && world.protocol >= ProtocolVersion.FOURTH) {
+            writtenAtSeal.put(now.generation(), written(now.generation()));
+            checkWriters();
+        }
+    }
+
+    void reported(SimCluster cluster, FlipReport report) {
+        Link link = cluster.link();
+        boolean flippedAgain = link == null || link.generation() > report.generation();
+        if (report.kind() != FlipReport.Kind.REJOIN
+                && !report.dryRun()
+                && written(report.generation()) == 0
+                && !flippedAgain) {
+            fail(Invariant.SUCCESS_ONLY_IF_WRITING, cluster.id + " reported success in " + link.state());
         }
     }
 
@@ -246,6 +281,11 @@ final class Promises {
     }
 
     private void checkSwitchovers() {
+        writtenAtSeal.forEach((generation, count) -> {
+            if (written(generation) > count && generation > doubtfulGeneration && !oneWriterWaived) {
+                fail(Invariant.UNORDERED_SEAL_STOPS_NO_WRITER, "generation " + generation + " was written");
+            }
+        });
         losslessCut.forEach((generation, cut) -> {
             if (cut != written(generation) && generation > doubtfulGeneration) {
                 fail(

@@ -36,6 +36,7 @@ class ProtocolSimulationTest {
         LongAdder automatic = new LongAdder();
         LongAdder resumed = new LongAdder();
         LongAdder waived = new LongAdder();
+        LongAdder timedOut = new LongAdder();
         List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .mapToObj(seed -> {
@@ -46,6 +47,7 @@ class ProtocolSimulationTest {
                     restores.add(promises.restores);
                     automatic.add(promises.automatic);
                     resumed.add(promises.resumed);
+                    timedOut.add(promises.timedOut);
                     waived.add(promises.oneWriterWaived ? 1 : 0);
                     return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
                 })
@@ -62,6 +64,7 @@ class ProtocolSimulationTest {
         assertThat(automatic.sum()).isGreaterThan(SEEDS / 100);
         assertThat(takenBack.sum()).isGreaterThan(resumed.sum());
         assertThat(resumed.sum()).isPositive();
+        assertThat(timedOut.sum()).isGreaterThan(SEEDS / 200);
     }
 
     @ParameterizedTest

@@ -61,7 +61,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         Network network = world.network.from(this);
         peerRoutes = new PeerRoutes(network, this, this);
         leases = new LeaseKeeper(network, this, this);
-        driver = new Driver(network, this, this, this, world::randomId);
+        driver = new Driver(network, this, this, leases, this, world::randomId);
         driver.serveOn(this);
         serve(LeaseCalls.AskStandby.class, Driver.Audience.NODE_AT_ANY_BROKER, (ask, by) -> leases.grant(ask));
         peerRoutes.start();

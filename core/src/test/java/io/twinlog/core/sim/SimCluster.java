@@ -128,7 +128,18 @@ final class SimCluster {
                     && world.random.nextBoolean();
             Set<UUID> alone = ownGrants.read(image.links(), List.of(read));
             boolean stored = world.weakened(Weakening.STORED_STATE_GRANTS);
-            return new Store.Links((stale ? deposed : image).links(), image.offset(), stored ? null : alone);
+            List<Link> links = (stale ? deposed : image).links();
+            if (world.weakened(Weakening.HOLD_GRANTS)
+                    && read.ask() != null
+                    && link() != null
+                    && link().state().hold() != null) {
+                links = List.of(forced(
+                        link(),
+                        link().phase(),
+                        link().state().arming(),
+                        link().state().order()));
+            }
+            return new Store.Links(links, image.offset(), stored ? null : alone);
         }
         if (call instanceof Store.CommitLink commit) {
             return commit(commit);
@@ -220,6 +231,9 @@ final class SimCluster {
             world.promises.stored(this, before, image);
             world.forgetting.stored(this, before, image);
             world.faults.onTransition();
+            if (next != null && next.state().hold() != null) {
+                world.faults.returnInTheNickOfTime(peer());
+            }
             if (next != null && next.state().justHandedOver() && before.link().phase() == Phase.FENCED) {
                 world.handedOverTo(peer());
             }

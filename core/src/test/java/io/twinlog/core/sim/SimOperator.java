@@ -29,7 +29,7 @@ final class SimOperator {
     SimOperator(World world) {
         this.world = world;
         meanGapMillis = world.pick(200, 600, 2000);
-        mix.addAll(Collections.nCopies(world.pick(0, 6, 6), this::switchover));
+        mix.addAll(Collections.nCopies(world.pick(0, 12, 12), this::switchover));
         boolean unattended = world.theme == World.Theme.UNATTENDED;
         mix.addAll(Collections.nCopies(unattended ? 0 : world.pick(0, 6, 6), this::failover));
         mix.addAll(Collections.nCopies(8, this::repair));
@@ -206,6 +206,9 @@ final class SimOperator {
                 status.problems().stream()
                         .filter(problem -> problem.blocking() && !problem.code().equals("peer-silent"))
                         .forEach(problem -> follow(cluster, problem.remedy()));
+            }
+            if (answer instanceof Operator.Progress progress && progress.report() != null) {
+                world.promises.reported(cluster, progress.report());
             }
             if (answer instanceof Operator.Progress progress
                     && progress.report() == null

@@ -1,6 +1,7 @@
 package io.twinlog.core.sim;
 
 import io.twinlog.core.call.Call;
+import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
 import io.twinlog.core.lease.LeaseCalls.Standing;
@@ -49,7 +50,7 @@ final class SimWitness {
                 return new Grant(false);
             }
             if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
-                ledger.tell(new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true));
+                ledger.tell(new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null));
             }
             Grant grant = ledger.ask(
                     world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
@@ -70,14 +71,27 @@ final class SimWitness {
                 && world.sealedEarly.contains(told.floor())) {
             return ledger.tell(retold(told, Ticket.LOWEST, null));
         }
+        if (world.weakened(Weakening.WITNESS_SEALS_ANYWAY) && told.seal() != null) {
+            Standing now = ledger.tell(told);
+            return ledger.tell(told.sealing(new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants())));
+        }
         Standing known = ledger.tell(told);
         if (world.weakened(Weakening.CUT_LINE_IS_SILENCE) && told.mirrors()) {
-            return new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L);
+            return new Standing(
+                    known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L, 0, hold(told));
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
                         || (world.weakened(Weakening.WITNESS_FORGETS_GRANTS) && !hasGranted)
-                ? new Standing(known.boot(), known.floor(), known.heard(), known.aloneAt(), Long.MAX_VALUE, null)
+                ? new Standing(
+                        known.boot(),
+                        known.floor(),
+                        known.heard(),
+                        known.aloneAt(),
+                        Long.MAX_VALUE,
+                        null,
+                        0,
+                        hold(told))
                 : known;
     }
 
@@ -96,6 +110,11 @@ final class SimWitness {
     }
 
     private static TellWitness retold(TellWitness told, Ticket floor, UUID boot) {
-        return new TellWitness(told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors());
+        return new TellWitness(told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors(), told.seal());
+    }
+
+    /** For a witness that hides its grants, and so agrees to any seal. */
+    private static UUID hold(TellWitness told) {
+        return told.seal() == null ? null : told.seal().hold();
     }
 }

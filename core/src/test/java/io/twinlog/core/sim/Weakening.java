@@ -30,6 +30,12 @@ enum Weakening {
     CUT_LINE_IS_SILENCE,
     /** A take-back keeps open transactions if this cluster granted nothing, whatever the witness did. */
     RESUMES_BY_OWN_GRANTS,
+    /** A standby that holds goes on granting. */
+    HOLD_GRANTS,
+    /** The witness seals for a hold although it has granted since the standby looked. */
+    WITNESS_SEALS_ANYWAY,
+    /** A switchover's rehearsal finds nothing, whatever the cut will do. */
+    REHEARSAL_PASSES,
     /** A restarted witness believes an introduction that was meant for an earlier boot. */
     STALE_HELLO,
     /** The witness is sealed before the standby's own seal is committed, and not again. */
@@ -57,7 +63,8 @@ enum Weakening {
                     NEW_CLUSTER_IS_OPEN,
                     WITNESS_GRANTS_BOTH,
                     RESTORED_WRITER_STAYS -> World.Theme.FORGETTING;
-            case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> World.Theme.UNATTENDED;
+            case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE, HOLD_GRANTS, WITNESS_SEALS_ANYWAY ->
+                World.Theme.UNATTENDED;
             default -> World.Theme.FAULTS;
         };
     }
@@ -66,6 +73,8 @@ enum Weakening {
         return switch (this) {
             case RESTORED_WRITER_STAYS -> Promises.Invariant.CONVERGES;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> Promises.Invariant.AUTOMATIC_ONLY_WITHIN_BOUND;
+            case HOLD_GRANTS, WITNESS_SEALS_ANYWAY -> Promises.Invariant.UNORDERED_SEAL_STOPS_NO_WRITER;
+            case REHEARSAL_PASSES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
             default -> Promises.Invariant.ONE_WRITER;
         };

@@ -51,7 +51,7 @@ final class World {
     final Set<Ticket> sealedEarly = new HashSet<>();
     boolean calm;
 
-    /** Below the latest, a switchover drains and hands over unarmed, as in the middle of an upgrade. */
+    /** As in the middle of an upgrade. Below the fourth nothing holds, and below the third a switchover drains. */
     int protocol = ProtocolVersion.LATEST;
 
     private boolean handoverIsFatal;
@@ -91,7 +91,8 @@ final class World {
     }
 
     Promises run() {
-        protocol -= random.nextInt(8) == 0 ? 1 : 0;
+        protocol -= random.nextInt(8) == 0 ? pick(1, 2) : 0;
+
         begin();
         operator.start();
         clock.after(pick(0, 5000, 5000), faults::start);

@@ -1,0 +1,61 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.lease.LeaseCalls.Seal;
+import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * How a failover that nobody ordered is sealed, so that no lease is granted between the last look and the seal. The
+ * standby stores that it grants none for now, and looks again. The witness then seals only if it has granted none since
+ * that look, and the standby follows or lets go. The witness never waits, so a standby that dies here stops no writer.
+ */
+final class Hold {
+    /** @param due whether all that both grantors have said calls for the failover */
+    record Look(Standing witness, boolean due) {}
+
+    private final Job job;
+    private final Link link;
+    private final UUID id;
+
+    /** For a link that holds. */
+    Hold(Job job) {
+        this.job = job;
+        link = job.link;
+        id = Objects.requireNonNull(link.state().hold());
+    }
+
+    /** An earlier release goes on granting. */
+    static boolean isUnderstood(Job job) {
+        return job.site.cluster.protocolWith(job.link) >= ProtocolVersion.FOURTH;
+    }
+
+    static CompletableFuture<Link> begin(Job job) {
+        FlipOrders.checkGenerationsLeft(job.link, job.link.generation());
+        return job.site.commit(Transitions.hold(job.link, job.site.randomIds.get()));
+    }
+
+    /** @param look begun in this state */
+    CompletableFuture<?> end(CompletableFuture<Look> look, FailoverOrder failover, Order order) {
+        return look.thenCompose(this::sealWitness)
+                .handle((witness, failure) -> failure == null && id.equals(witness.sealedFor()))
+                .thenCompose(made -> made
+                        ? job.retry(() -> failover.seal(order)).thenAccept(ordered -> {})
+                        : job.commit(Transitions.letGo(link)).thenAccept(stored -> {}));
+    }
+
+    private CompletableFuture<Standing> sealWitness(Look look) {
+        Seal seal = new Seal(id, look.witness().boot(), look.witness().grants());
+        return look.due()
+                ? job.contacts
+                        .sealWitness(link, seal)
+                        .exceptionallyCompose(lost -> job.contacts.sealWitness(link, seal))
+                : completedFuture(look.witness());
+    }
+}

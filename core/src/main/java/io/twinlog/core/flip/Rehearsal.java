@@ -1,0 +1,102 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A switchover's last defence. While the writer can still reopen, the standby tries its cuts as a dry run. */
+final class Rehearsal {
+    private static final String REFUSED = "The standby could not open with all that the writer has";
+
+    /** For a broker that has yet to see the final point, or a leader that is changing. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration RECHECK = Duration.ofMillis(20);
+    private static final int MOST_NAMED = 3;
+
+    private final Site site;
+    private final Link link;
+    private final Positions point;
+    private final long deadlineNanos;
+
+    Rehearsal(Site site, Link link, Positions point) {
+        this.site = site;
+        this.link = link;
+        this.point = point;
+        deadlineNanos = site.loop.nanos() + PATIENCE.toNanos();
+    }
+
+    static boolean refused(Throwable failure) {
+        return Futures.cause(failure) instanceof Refusal
+                && Futures.message(failure).startsWith(REFUSED);
+    }
+
+    /** Refused unless every partition would open at the final point. */
+    CompletableFuture<Done> run() {
+        Map<PartitionId, Position> cuts = new HashMap<>();
+        Map<String, String> unfit = new TreeMap<>();
+        return Rounds.askAll(site, new Steps.CutPartitions(link.at(), null, true, true), Site.QUICK.multipliedBy(2))
+                .exceptionally(failure -> {
+                    throw new NoAnswer("the cuts could not be tried: " + Words.cause(failure));
+                })
+                .thenCompose(answers -> {
+                    for (Steps.Cut answer : answers) {
+                        cuts.putAll(answer.positions().byPartition());
+                        unfit.putAll(answer.unfit());
+                    }
+                    shortfalls(cuts).forEach(unfit::putIfAbsent);
+                    if (unfit.isEmpty()) {
+                        return completedFuture(Done.DONE);
+                    }
+                    if (deadlineNanos - site.loop.nanos() < 0) {
+                        throw refusal(unfit);
+                    }
+                    return site.sleep(RECHECK).thenCompose(waited -> run());
+                });
+    }
+
+    private Map<String, String> shortfalls(Map<PartitionId, Position> cuts) {
+        Map<String, String> reasons = new HashMap<>();
+        for (LocalCluster.Topic topic : site.cluster.topics(link.name())) {
+            for (int index = 0; index < topic.partitions(); index++) {
+                PartitionId id = new PartitionId(topic.id(), index);
+                Position end = point.get(id);
+                Position cut = cuts.get(id);
+                if (end != null && (cut == null || cut.offset() < end.offset())) {
+                    reasons.put(
+                            topic.name() + "-" + index,
+                            cut == null
+                                    ? "it would stay closed"
+                                    : "it would be cut at " + cut.offset() + " of " + end.offset());
+                }
+            }
+        }
+        return reasons;
+    }
+
+    private static Refusal refusal(Map<String, String> unfit) {
+        String some = String.join(
+                "; ",
+                unfit.entrySet().stream()
+                        .limit(MOST_NAMED)
+                        .map(each -> each.getKey() + ": " + each.getValue())
+                        .toList());
+        String more = unfit.size() > MOST_NAMED ? "; and " + (unfit.size() - MOST_NAMED) + " more" : "";
+        return new Refusal(REFUSED + " (" + some + more + "), so the writer reopened and nothing changed; "
+                + "see 'twinlog status' on the standby.");
+    }
+}
