@@ -142,6 +142,11 @@ public final class Remote implements AutoCloseable {
         return names().byId().getOrDefault(names().clusterId(), address());
     }
 
+    /** Its own, also where the listener sends clients on to the other cluster. */
+    public String clusterId() {
+        return ask(new ClusterNames.ReadNames()).clusterId();
+    }
+
     /** For the start of a sentence. */
     String subject() {
         return isNamed() ? "Cluster " + name() : "This cluster";

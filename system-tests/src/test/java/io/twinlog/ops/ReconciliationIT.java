@@ -303,6 +303,7 @@ class ReconciliationIT {
                         "quarantine",
                         "replay",
                         "--topic=bulk",
+                        "--producers-done",
                         "--bootstrap-server=" + sandbox.east().direct(),
                         "--writer=" + sandbox.west().direct())
                 .redirectErrorStream(true)
@@ -320,6 +321,7 @@ class ReconciliationIT {
                                 Stream.of(
                                         "quarantine",
                                         "replay",
+                                        "--producers-done",
                                         "--writer",
                                         sandbox.west().direct()),
                                 Stream.of(choice))

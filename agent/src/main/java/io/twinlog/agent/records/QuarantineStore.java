@@ -92,7 +92,9 @@ final class QuarantineStore implements Quarantine {
             String id = call.range().id();
             Saved saved =
                     ranges.get(id).orElseThrow(() -> new Refusal(id + " has been purged; list the quarantine again."));
-            index.put(INDEX + id, saved.with(Objects.requireNonNull(call.range().replay())));
+            index.put(
+                    INDEX + id,
+                    saved.with(Objects.requireNonNull(call.range().replay()).over(saved.replay())));
             return Done.DONE;
         });
     }

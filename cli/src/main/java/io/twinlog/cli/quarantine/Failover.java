@@ -141,8 +141,15 @@ record Failover(
         if (held.stream().anyMatch(range -> range.saved().transactions() == null)) {
             unknown.add("release 0.2 saved these records, without what their transactions wrote before the cut");
         }
-        deposed.lostTails(link.name(), generation).ifPresent(unknown::add);
-        checkKept(reported, held, unknown);
+        unknown.addAll(deposed.beyondQuarantine(link.name(), generation));
+        // No report lists a range that holds only what transactions wrote before the cut.
+        Set<Suffix> all = new HashSet<>(reported);
+        deposed.events().stream()
+                .filter(event -> event.kind().equals("purge") && event.generation() == generation)
+                .flatMap(event -> event.ranges().stream())
+                .filter(range -> range.suffixStart() == range.suffixEnd())
+                .forEach(all::add);
+        checkKept(all, held, unknown);
         return held;
     }
 

@@ -1,18 +1,16 @@
 package io.twinlog.cli.quarantine;
 
 import io.twinlog.core.call.Quarantined.Saved;
-import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /** Finds out from both quarantines and the writer's logs what has become of quarantined records. */
 final class Fates {
@@ -20,6 +18,7 @@ final class Fates {
     private static final long RECORDS_A_BATCH = 200_000;
     private static final long BYTES_A_BATCH = 128 << 20;
 
+    final Histories histories = new Histories();
     private final WriterLogs logs;
 
     /** The latest state of each range from which something was replayed, on either cluster. */
@@ -35,8 +34,12 @@ final class Fates {
         }
     }
 
-    /** @param ends the writer's high watermarks, up to which it was read */
-    record Judged(List<RangeReplay> ranges, Map<TopicPartition, Long> ends) {}
+    /** @param logs the writer's, as far as they were read */
+    record Judged(List<RangeReplay> ranges, Map<TopicPartition, WriterLogs.Extent> logs) {
+        WriterLogs.Extent log(RangeReplay range) {
+            return Objects.requireNonNull(logs.get(RangeReplay.target(range.saved)));
+        }
+    }
 
     Fates(WriterLogs logs) {
         this.logs = logs;
@@ -45,6 +48,7 @@ final class Fates {
     /** Both clusters may hold a record: the new writer cuts off copies that are also in the old writer's suffix. */
     void learnFrom(Holdings holder) {
         holder.ranges().forEach(saved -> remember(new Held(holder, saved)));
+        histories.add(holder);
     }
 
     void remember(Held range) {
@@ -82,63 +86,64 @@ final class Fates {
     }
 
     /** @return the ranges in the order given */
-    Judged judge(List<Held> ranges, Predicate<LostRecord> wanted) {
-        Map<TopicPartition, Long> ends =
-                logs.ends(ranges.stream().map(Held::target).collect(Collectors.toSet()));
-        List<RangeReplay> own = open(ranges.stream().map(this::latest), wanted);
-        List<RangeReplay> twins = open(ranges.stream().flatMap(this::twinsOf), record -> true);
-        var all = byPartition(Stream.concat(own.stream(), twins.stream()));
-        logs.scan(starts(all, RangeReplay::unfinishedFrom), ends, (partition, record) -> {
-            all.getOrDefault(partition, List.of()).forEach(range -> range.noteIfReplayed(record));
-            return true;
-        });
-        var judged = byPartition(own.stream().filter(range -> !range.isEmpty()));
-        twins.forEach(twin ->
-                judged.getOrDefault(RangeReplay.target(twin.saved), List.of()).forEach(range -> range.adopt(twin)));
-        logs.scan(starts(judged, range -> range.saved.range().suffixStart()), ends, (partition, record) -> {
-            boolean goOn = false;
-            for (RangeReplay range : judged.getOrDefault(partition, List.of())) {
-                goOn |= record.offset() < range.saved.range().suffixStart() || range.noteIfResent(record);
-            }
-            return goOn;
-        });
-        return new Judged(own, ends);
+    Judged judge(List<Held> ranges) {
+        Set<TopicPartition> partitions = ranges.stream().map(Held::target).collect(Collectors.toSet());
+        Judged judged = new Judged(open(ranges.stream().map(this::latest)), logs.extents(partitions));
+        Map<TopicPartition, Long> starts = new HashMap<>();
+        for (RangeReplay range : judged.ranges()) {
+            range.readFrom(judged.log(range).isOf(range.saved) ? firstOffset(range.saved) : 0);
+            starts.merge(RangeReplay.target(range.saved), range.from(), Math::min);
+        }
+        var byPartition =
+                judged.ranges().stream().collect(Collectors.groupingBy(range -> RangeReplay.target(range.saved)));
+        logs.scan(
+                starts,
+                judged.logs(),
+                (partition, batch) ->
+                        byPartition.getOrDefault(partition, List.of()).forEach(range -> range.read(batch)));
+        // Retention may have overtaken the reading.
+        Judged after = new Judged(judged.ranges(), logs.extents(partitions));
+        for (int i = 0; i < ranges.size(); i++) {
+            RangeReplay range = judged.ranges().get(i);
+            WriterLogs.Extent log = after.log(range);
+            range.settle(
+                    judged.log(range).end(),
+                    log.start() > range.from() || (!log.isOf(range.saved) && histories.writerHad(range.saved)),
+                    () -> logs.topic(range.saved.range().topic()).remembersMs());
+            believeNotes(ranges.get(i), range, log);
+        }
+        return judged;
+    }
+
+    /** The cut, unless the writer's log was shorter than that when a replay began. */
+    private static long firstOffset(Saved saved) {
+        Long lowest = saved.replay() == null ? null : saved.replay().lowestFrom();
+        return Math.min(saved.range().suffixStart(), Objects.requireNonNullElse(lowest, Long.MAX_VALUE));
+    }
+
+    private void believeNotes(Held own, RangeReplay range, WriterLogs.Extent log) {
+        List<Held> notes = noted(own.target())
+                .filter(held -> histories.noteStands(held.saved(), log.generation()))
+                .toList();
+        if (notes.stream().anyMatch(own::isSame)) {
+            range.believe(range);
+        }
+        if (range.hasDoubts()) {
+            open(notes.stream().filter(held -> !own.isSame(held))).forEach(range::believe);
+        }
+    }
+
+    private Stream<Held> noted(TopicPartition partition) {
+        return replayed.getOrDefault(partition, List.of()).stream();
     }
 
     private Held latest(Held range) {
-        return replayed.getOrDefault(range.target(), List.of()).stream()
-                .filter(range::isSame)
-                .findFirst()
-                .orElse(range);
+        return noted(range.target()).filter(range::isSame).findFirst().orElse(range);
     }
 
-    private Stream<Held> twinsOf(Held range) {
-        Suffix own = range.saved().range();
-        return replayed.getOrDefault(range.target(), List.of()).stream()
-                .filter(twin -> !twin.isSame(range))
-                .filter(twin -> twin.saved().range().suffixStart() < own.suffixEnd()
-                        && own.suffixStart() < twin.saved().range().suffixEnd());
-    }
-
-    private static List<RangeReplay> open(Stream<Held> ranges, Predicate<LostRecord> wanted) {
+    private static List<RangeReplay> open(Stream<Held> ranges) {
         List<RangeReplay> opened = new ArrayList<>();
-        Ahead.each(ranges.toList(), held -> new RangeReplay(held.holder().reader(held.saved()), wanted), opened::add);
+        Ahead.each(ranges.toList(), held -> new RangeReplay(held.holder().reader(held.saved())), opened::add);
         return opened;
-    }
-
-    private static Map<TopicPartition, List<RangeReplay>> byPartition(Stream<RangeReplay> ranges) {
-        return ranges.collect(Collectors.groupingBy(range -> RangeReplay.target(range.saved)));
-    }
-
-    private static Map<TopicPartition, Long> starts(
-            Map<TopicPartition, List<RangeReplay>> ranges, Function<RangeReplay, @Nullable Long> start) {
-        Map<TopicPartition, Long> starts = new HashMap<>();
-        ranges.forEach((partition, some) -> some.forEach(range -> {
-            Long from = start.apply(range);
-            if (from != null) {
-                starts.merge(partition, from, Math::min);
-            }
-        }));
-        return starts;
     }
 }

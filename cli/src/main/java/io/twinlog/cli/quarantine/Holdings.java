@@ -11,17 +11,23 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster's quarantine, with what is noted beside it. Each part is asked for once, when it is first needed. */
@@ -34,6 +40,7 @@ final class Holdings {
     private @Nullable Pieces pieces;
     private final Map<List<Object>, Quarantined.Producer> producers = new HashMap<>();
     private @Nullable Map<Long, String> names;
+    private @Nullable Map<List<Object>, Set<Truncation>> truncations;
 
     /** @param link null for every link */
     Holdings(Remote cluster, @Nullable String link) {
@@ -85,6 +92,34 @@ final class Holdings {
                 .findFirst();
     }
 
+    record Truncation(int generation, Suffix range) {}
+
+    /** What this cluster dropped because the writer had lost it, by an unclean election or a restore. */
+    synchronized Stream<Truncation> truncatedAsStandby(String name, TopicPartition partition) {
+        if (truncations == null) {
+            Map<List<Object>, Set<Truncation>> found = new HashMap<>();
+            for (String kind : List.of("truncation", "rejoin")) {
+                for (Event event :
+                        events().stream().filter(one -> one.kind().equals(kind)).toList()) {
+                    for (Suffix range : event.ranges()) {
+                        Set<Truncation> drops = found.computeIfAbsent(
+                                List.of(event.link(), range.topic(), range.partition()), first -> new HashSet<>());
+                        Truncation drop = new Truncation(event.generation(), range);
+                        if (event.report() == null) {
+                            drops.add(drop);
+                        } else {
+                            drops.remove(drop);
+                        }
+                    }
+                }
+            }
+            truncations = found;
+        }
+        return truncations
+                .getOrDefault(List.<Object>of(name, partition.topic(), partition.partition()), Set.of())
+                .stream();
+    }
+
     /** A producer ID is issued once, so a name from any rejoin holds. */
     synchronized Map<Long, String> names() {
         if (names == null) {
@@ -100,28 +135,37 @@ final class Holdings {
         return names;
     }
 
-    /** The partitions in which this old writer came back with less than had crossed, as after a power failure. */
-    Set<String> unsynced(String name, int generation) {
+    /** Whether this old writer came back with less than it had written, or may have, as after a power failure. */
+    boolean lostTails(String name, int generation) {
+        return !partitionsOf("unsynced", name, generation).isEmpty();
+    }
+
+    /** Why records may be gone that no quarantine holds. */
+    List<String> beyondQuarantine(String name, int generation) {
+        List<String> reasons = new ArrayList<>();
+        BiConsumer<String, String> add = (kind, what) -> {
+            Set<String> partitions = partitionsOf(kind, name, generation);
+            if (!partitions.isEmpty()) {
+                reasons.add(("the old writer %s (in %s, such as %s), so records may be gone that neither cluster"
+                                + " can list; only their producers know them")
+                        .formatted(
+                                what,
+                                Text.count(partitions.size(), "partition"),
+                                partitions.iterator().next()));
+            }
+        };
+        add.accept("unsynced", "lost the end of its logs, or may have, as in a power failure or a restore");
+        add.accept("expired", "had deleted or compacted records that never crossed");
+        return reasons;
+    }
+
+    private Set<String> partitionsOf(String kind, String name, int generation) {
         return events().stream()
-                .filter(event -> event.kind().equals("unsynced")
-                        && event.link().equals(name)
-                        && event.generation() == generation)
+                .filter(event ->
+                        event.kind().equals(kind) && event.link().equals(name) && event.generation() == generation)
                 .flatMap(event -> event.ranges().stream())
                 .map(range -> range.topic() + "-" + range.partition())
                 .collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    /** Why records may be gone that no quarantine holds, if so. */
-    Optional<String> lostTails(String name, int generation) {
-        Set<String> partitions = unsynced(name, generation);
-        return partitions.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        ("the old writer lost the end of its logs, as in a power failure (seen in %s, such as %s),"
-                                        + " so records are gone that neither cluster can list; only their producers know them")
-                                .formatted(
-                                        Text.count(partitions.size(), "partition"),
-                                        partitions.iterator().next()));
     }
 
     /** What a rejoin noted of a producer, also under the ID that it had before. */

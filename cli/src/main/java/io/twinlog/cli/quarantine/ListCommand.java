@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,10 +70,8 @@ final class ListCommand extends ClusterCommand {
         if (saved.replayUnfinished()) {
             return "UNFINISHED";
         }
-        List<Long> runs = saved.replay() == null ? List.of() : saved.replay().done();
-        return Long.toString(IntStream.range(0, runs.size() / 2)
-                .mapToLong(run -> runs.get(2 * run + 1) - runs.get(2 * run))
-                .sum());
+        return Long.toString(
+                saved.replay() == null ? 0 : saved.replay().offsets().count());
     }
 
     private static String transaction(LostRecord record) {

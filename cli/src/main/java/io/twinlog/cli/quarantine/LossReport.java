@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param records those that the old writer had taken, outside transactions or in committed ones, and the writer lacks
  * @param resent those that their producers sent again by themselves, which are not gone
  * @param replayed those that a replay has put back
+ * @param doubtful those that may have been resent or replayed, or may be gone
  * @param uncommitted those of aborted and open transactions, which never took effect
  * @param groups how many of the records that are gone each group had dealt with; null if that is not known
  * @param gaps what the old writer deleted before it was copied; null if that is not known
@@ -28,6 +29,7 @@ record LossReport(
         long records,
         long resent,
         long replayed,
+        long doubtful,
         long uncommitted,
         Map<String, Long> topics,
         List<Producer> transactions,

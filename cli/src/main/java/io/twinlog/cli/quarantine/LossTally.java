@@ -1,10 +1,12 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.Text;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.LossWindow;
+import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ final class LossTally {
     private final Map<String, Sender> senders = new TreeMap<>();
     private final Map<Fate, Long> fates = new EnumMap<>(Fate.class);
     private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
+    private final Set<String> undecided = new TreeSet<>();
     private final Set<String> doubtful = new TreeSet<>();
     private long uncommitted;
 
@@ -63,15 +66,18 @@ final class LossTally {
             uncommitted++;
             if (LostRecord.OPEN.equals(record.transaction())
                     && mayHaveCommitted(Objects.requireNonNull(record.producerId()))) {
-                doubtful.add(record.sender());
+                undecided.add(record.sender());
             }
             return false;
         }
         fates.merge(fate, 1L, Long::sum);
+        TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+        if (fate == Fate.DOUBTFUL) {
+            doubtful.add(partition.toString());
+        }
         if (fate != Fate.GONE) {
             return false;
         }
-        TopicPartition partition = new TopicPartition(record.topic(), record.partition());
         byTopic.merge(record.topic(), 1L, Long::sum);
         if (record.timestamp() >= 0) {
             timestamps.accept(record.timestamp());
@@ -103,8 +109,14 @@ final class LossTally {
 
     LossReport report() {
         List<String> unknown = new ArrayList<>(failover.unknown());
-        doubtful.forEach(
+        undecided.forEach(
                 sender -> unknown.add("records of " + sender + " that the export calls open may have committed"));
+        long doubts = fates.getOrDefault(Fate.DOUBTFUL, 0L);
+        if (doubts > 0) {
+            unknown.add(("it leaves out %s of %s, since the writer's log does not show whether they were resent or"
+                            + " replayed; 'twinlog quarantine export' prints them")
+                    .formatted(Text.count(doubts, "doubtful record"), Names.some(doubtful)));
+        }
         Event event = failover.event();
         FlipReport flip = event == null ? null : event.report();
         LossWindow window = flip == null ? null : flip.lossWindow();
@@ -123,6 +135,7 @@ final class LossTally {
                 fates.getOrDefault(Fate.GONE, 0L),
                 fates.getOrDefault(Fate.RESENT, 0L),
                 fates.getOrDefault(Fate.REPLAYED, 0L),
+                doubts,
                 uncommitted,
                 byTopic,
                 senders.entrySet().stream()

@@ -6,15 +6,15 @@ import io.twinlog.cli.Remote;
 import io.twinlog.cli.quarantine.Fates.Held;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,7 +62,7 @@ public final class LostCommand extends ClusterCommand {
             }
             LossTally tally = new LossTally(failover);
             try (JsonLines lines = new JsonLines(output);
-                    WriterLogs logs = new WriterLogs(failover.writer().clientSettings())) {
+                    WriterLogs logs = new WriterLogs(failover.writer())) {
                 count(failover, new Fates(logs), tally, records ? lines::print : record -> {});
             }
             LossReport report = tally.report();
@@ -77,35 +77,35 @@ public final class LostCommand extends ClusterCommand {
 
     private void count(Failover failover, Fates fates, LossTally tally, Consumer<LostRecord> print) {
         failover.holders().forEach(fates::learnFrom);
-        Progress progress = new Progress(output, failover.suffixes().size());
-        Map<TopicPartition, List<Held>> cutOff =
-                failover.cutOff().stream().collect(Collectors.groupingBy(Held::target));
-        for (List<Held> batch : Fates.batches(failover.suffixes())) {
-            List<Held> both = new ArrayList<>(batch);
-            batch.forEach(suffix -> both.addAll(Objects.requireNonNullElse(cutOff.remove(suffix.target()), List.of())));
-            countOnce(fates.judge(both, record -> true).ranges(), tally, print);
-            progress.add(batch.size());
-        }
+        // The old writer's longest range of a partition comes first, since it has the latest outcomes.
+        Map<TopicPartition, List<Held>> ranges = Stream.concat(
+                        failover.suffixes().stream()
+                                .sorted(Comparator.comparing(
+                                                Held::target,
+                                                Comparator.comparing(TopicPartition::topic)
+                                                        .thenComparingInt(TopicPartition::partition))
+                                        .thenComparingLong(
+                                                held -> -held.saved().range().suffixEnd())),
+                        failover.cutOff().stream())
+                .collect(Collectors.groupingBy(Held::target, LinkedHashMap::new, Collectors.toList()));
+        Progress progress = new Progress(output, ranges.size());
         for (List<Held> batch :
-                Fates.batches(cutOff.values().stream().flatMap(List::stream).toList())) {
-            countOnce(fates.judge(batch, record -> true).ranges(), tally, print);
-        }
-    }
-
-    /** The old writer's range of a partition comes first, since it has the later outcomes. */
-    private static void countOnce(List<RangeReplay> ranges, LossTally tally, Consumer<LostRecord> print) {
-        Map<TopicPartition, List<RangeReplay>> counted = new HashMap<>();
-        for (RangeReplay range : ranges) {
-            List<RangeReplay> earlier =
-                    counted.computeIfAbsent(RangeReplay.target(range.saved), same -> new ArrayList<>());
-            Set<Long> twice = new HashSet<>();
-            earlier.forEach(twin -> twice.addAll(range.sharedWith(twin)));
-            earlier.add(range);
-            range.reader.forEach(record -> {
-                if (!twice.contains(record.offset()) && tally.add(record, range.fate(record))) {
-                    print.accept(record);
-                }
-            });
+                Fates.batches(ranges.values().stream().map(some -> some.get(0)).toList())) {
+            List<Held> all = batch.stream()
+                    .flatMap(first -> ranges.getOrDefault(first.target(), List.of()).stream())
+                    .toList();
+            Set<Name> counted = new HashSet<>();
+            for (RangeReplay range : fates.judge(all).ranges()) {
+                boolean alone = ranges.getOrDefault(RangeReplay.target(range.saved), List.of())
+                                .size()
+                        == 1;
+                range.reader.forEach(record -> {
+                    if ((alone || counted.add(Name.at(range.saved, record))) && tally.add(record, range.fate(record))) {
+                        print.accept(record);
+                    }
+                });
+            }
+            progress.add(batch.size());
         }
     }
 }

@@ -1,8 +1,15 @@
 package io.twinlog.cli.quarantine;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     was in none
  * @param transactionEnd the offset of that transaction's marker, if it has one
  * @param beforeCut whether it had crossed, and was aborted there with its transaction
+ * @param appendTime whether a broker set its timestamp
  */
 record LostRecord(
         String topic,
@@ -32,12 +40,51 @@ record LostRecord(
         @Nullable String transactionalId,
         @Nullable String transaction,
         @Nullable Long transactionEnd,
-        boolean beforeCut) {
+        boolean beforeCut,
+        @JsonIgnore int leaderEpoch,
+        @JsonIgnore int sequence,
+        @JsonIgnore boolean appendTime) {
     static final String COMMITTED = "committed";
     static final String ABORTED = "aborted";
     static final String OPEN = "open";
 
     record Header(String key, byte @Nullable [] value) {}
+
+    /** @param end null outside a transaction */
+    static LostRecord of(
+            TopicPartition partition,
+            RecordBatch batch,
+            Record record,
+            RangeReader.@Nullable End end,
+            @Nullable String transactionalId,
+            boolean beforeCut) {
+        return new LostRecord(
+                partition.topic(),
+                partition.partition(),
+                record.offset(),
+                record.timestamp(),
+                Utils.toNullableArray(record.key()),
+                Utils.toNullableArray(record.value()),
+                record.headers().length == 0
+                        ? List.of()
+                        : Stream.of(record.headers())
+                                .map(header -> new Header(header.key(), header.value()))
+                                .toList(),
+                batch.hasProducerId() ? batch.producerId() : null,
+                batch.producerEpoch(),
+                transactionalId,
+                end == null ? null : end.outcome(),
+                end == null ? null : end.offset(),
+                beforeCut,
+                batch.partitionLeaderEpoch(),
+                record.sequence(),
+                batch.timestampType() == TimestampType.LOG_APPEND_TIME);
+    }
+
+    /** A record of the writer's, whose transaction's outcome comes later. */
+    static LostRecord onWriter(TopicPartition partition, RecordBatch batch, Record record) {
+        return of(partition, batch, record, batch.isTransactional() ? RangeReader.End.NONE : null, null, false);
+    }
 
     /** Whether a read-committed consumer could have seen it. */
     boolean tookEffect() {

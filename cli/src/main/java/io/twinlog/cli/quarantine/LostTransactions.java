@@ -148,7 +148,7 @@ final class LostTransactions {
         return lostTail(
                 unit,
                 holder.producer(unit.key.link(), unit.key.generation(), producer),
-                !holder.unsynced(unit.key.link(), unit.key.generation()).isEmpty());
+                holder.lostTails(unit.key.link(), unit.key.generation()));
     }
 
     /** A log that has a later marker of the producer has all that the producer wrote before. */

@@ -1,86 +1,130 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.call.Quarantined.Saved;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Watches the keys of lost records in compacted topics, so that a replay puts no older value over a newer one. */
 final class NewerValues {
-    private static final long AFTER_THE_CUT = Long.MAX_VALUE;
-
     private final WriterLogs logs;
-    private final Map<TopicPartition, List<Watched>> partitions = new HashMap<>();
-    private final Map<RangeReplay, Watched> ranges = new HashMap<>();
+    private final Map<TopicPartition, Watched> partitions = new HashMap<>();
     private final Map<TopicPartition, Long> readUpTo = new HashMap<>();
 
-    /** Where a key's latest values lie, in the offsets of the old writer's log. */
+    /** The ranges of which the writer may have removed a newer value, or the tombstone that deleted a key. */
+    private final Set<RangeReplay> forgotten = new HashSet<>();
+
+    /** A key's latest values on the writer. */
     static final class Latest {
-        long written = -1;
-        long replayed = -1;
+        /** The offset of the last that an application wrote. */
+        private long written = -1;
+
+        /** How many of an application's are in open transactions, which may yet commit. */
+        private int open;
+
+        /** A copy is as old as its original. */
+        @Nullable
+        Name replayed;
+
+        void replayed(Name name) {
+            replayed = replayed == null || Name.AGE.compare(name, replayed) > 0 ? name : replayed;
+        }
     }
 
-    /** @param beforeCut the range's own records that the writer has too, as aborted ones */
-    private record Watched(Saved saved, Map<ByteBuffer, Latest> keys, Set<Long> beforeCut) {}
+    /** @param original null unless it is a replay's copy */
+    private record Value(
+            Latest latest, long offset, @Nullable Name original) {
+        void end(boolean committed) {
+            if (original == null) {
+                latest.open--;
+                latest.written = committed ? Math.max(latest.written, offset) : latest.written;
+            } else if (committed) {
+                latest.replayed(original);
+            }
+        }
+    }
+
+    private static final class Watched {
+        final List<RangeReplay> ranges = new ArrayList<>();
+        final Map<Long, Latest> keys = new HashMap<>();
+        final Outcomes<Value> outcomes = new Outcomes<>(Value::end);
+
+        /** Where this replay has just written. A record at its topic's size limit has no header to show that. */
+        final Set<Long> own = new HashSet<>();
+
+        @Nullable
+        Value see(LostRecord written) {
+            Latest latest = keys.get(Name.key(written.key()));
+            if (own.remove(written.offset()) || latest == null) {
+                return null;
+            }
+            Name original = ranges.stream()
+                    .map(range -> range.originalOf(written))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+            latest.open += original == null ? 1 : 0;
+            return new Value(latest, written.offset(), original);
+        }
+    }
 
     NewerValues(WriterLogs logs) {
         this.logs = logs;
     }
 
-    /** @param forgets whether the writer may have removed a newer value, or the tombstone that deleted a key */
     void watch(RangeReplay range, boolean forgets) {
-        Watched watched = new Watched(range.saved, new HashMap<>(), new HashSet<>());
         TopicPartition partition = RangeReplay.target(range.saved);
-        readUpTo.merge(partition, range.saved.range().suffixStart(), Math::min);
+        Watched watched = partitions.computeIfAbsent(partition, first -> new Watched());
+        watched.ranges.add(range);
+        if (forgets) {
+            forgotten.add(range);
+        }
+        readUpTo.merge(partition, range.from(), Math::min);
         range.reader.forEach(record -> {
-            Latest latest = watched.keys().computeIfAbsent(RangeReplay.digest(record.key()), key -> new Latest());
-            latest.written = forgets ? AFTER_THE_CUT : -1;
+            Latest latest = watched.keys.computeIfAbsent(Name.key(record.key()), key -> new Latest());
             if (range.fate(record) == RangeReplay.Fate.REPLAYED) {
-                latest.replayed = record.offset();
+                latest.replayed(range.name(record));
             }
-            if (record.beforeCut()) {
-                watched.beforeCut().add(record.offset());
-                readUpTo.merge(partition, record.offset(), Math::min);
-            }
+            readUpTo.merge(partition, record.offset(), Math::min);
         });
-        ranges.put(range, watched);
-        partitions.computeIfAbsent(partition, same -> new ArrayList<>()).add(watched);
     }
 
     /** Null unless the record's topic is compacted. */
     @Nullable
-    Latest of(RangeReplay range, LostRecord record) {
-        Watched watched = ranges.get(range);
-        return watched == null ? null : watched.keys().get(RangeReplay.digest(record.key()));
+    Latest of(LostRecord record) {
+        Watched watched = partitions.get(new TopicPartition(record.topic(), record.partition()));
+        return watched == null ? null : watched.keys.get(Name.key(record.key()));
     }
 
-    /** Reads on to the present ends. A value in an open transaction counts, since that may yet commit. */
-    void catchUp() {
+    /** Whether an application has written its key since, or may have. */
+    boolean isOverwritten(RangeReplay range, LostRecord record) {
+        Latest latest = of(record);
+        return latest != null
+                && (forgotten.contains(range)
+                        || latest.open > 0
+                        || latest.written >= Math.min(range.from(), record.offset() + 1));
+    }
+
+    /** Reads on to the present ends. */
+    void catchUp(List<RecordMetadata> justWritten) {
         if (readUpTo.isEmpty()) {
             return;
         }
-        Map<TopicPartition, Long> ends = logs.ends(readUpTo.keySet());
-        logs.scanUncommitted(readUpTo, ends, (partition, record) -> {
-            partitions.getOrDefault(partition, List.of()).forEach(watched -> see(watched, record));
-            return true;
+        justWritten.forEach(
+                copy -> Stream.ofNullable(partitions.get(new TopicPartition(copy.topic(), copy.partition())))
+                        .forEach(watched -> watched.own.add(copy.offset())));
+        Map<TopicPartition, WriterLogs.Extent> ends = logs.extents(readUpTo.keySet());
+        logs.scan(readUpTo, ends, (partition, batch) -> {
+            Watched watched = Objects.requireNonNull(partitions.get(partition));
+            watched.outcomes.read(batch, record -> watched.see(LostRecord.onWriter(partition, batch, record)));
         });
-        readUpTo.putAll(ends);
-    }
-
-    private static void see(Watched watched, ConsumerRecord<byte[], byte[]> record) {
-        Latest latest = watched.keys().get(RangeReplay.digest(record.key()));
-        if (latest != null
-                && !watched.beforeCut().contains(record.offset())
-                && !RangeReplay.mark(record).startsWith(watched.saved().id() + "#")) {
-            boolean crossed = record.offset() < watched.saved().range().suffixStart();
-            latest.written = Math.max(latest.written, crossed ? record.offset() : AFTER_THE_CUT);
-        }
+        ends.forEach((partition, log) -> readUpTo.put(partition, log.end()));
     }
 }

@@ -14,12 +14,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one saved range, a piece at a time. The earlier parts of its transactions come first. */
@@ -39,7 +39,9 @@ final class RangeReader {
      * @param offset that of its marker; null if it has none
      * @param producerEpoch that of its marker, also of one that was due; -1 if it is open
      */
-    record End(String outcome, @Nullable Long offset, int producerEpoch) {}
+    record End(String outcome, @Nullable Long offset, int producerEpoch) {
+        static final End NONE = new End(LostRecord.OPEN, null, -1);
+    }
 
     RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names) {
         this.saved = saved;
@@ -92,26 +94,11 @@ final class RangeReader {
         }
         long cut = saved.range().suffixStart();
         boolean beforeCut = batch.lastOffset() < cut;
+        TopicPartition partition = RangeReplay.target(saved);
+        String name = end == null ? null : names.get(batch.producerId());
         for (Record record : batch) {
             if (beforeCut || record.offset() >= cut) {
-                action.accept(new LostRecord(
-                        saved.range().topic(),
-                        saved.range().partition(),
-                        record.offset(),
-                        record.timestamp(),
-                        Utils.toNullableArray(record.key()),
-                        Utils.toNullableArray(record.value()),
-                        record.headers().length == 0
-                                ? List.of()
-                                : Stream.of(record.headers())
-                                        .map(header -> new LostRecord.Header(header.key(), header.value()))
-                                        .toList(),
-                        batch.hasProducerId() ? batch.producerId() : null,
-                        batch.producerEpoch(),
-                        end == null ? null : names.get(batch.producerId()),
-                        end == null ? null : end.outcome(),
-                        end == null ? null : end.offset(),
-                        beforeCut));
+                action.accept(LostRecord.of(partition, batch, record, end, name, beforeCut));
             }
         }
     }
@@ -129,9 +116,7 @@ final class RangeReader {
         boolean decided =
                 saved.transactions() != null && saved.transactions().unmarked().contains(batch.producerId());
         // Only transaction version 2 shows such a commit, and there each marker has the next epoch.
-        return decided
-                ? new End(LostRecord.COMMITTED, null, batch.producerEpoch() + 1)
-                : new End(LostRecord.OPEN, null, -1);
+        return decided ? new End(LostRecord.COMMITTED, null, batch.producerEpoch() + 1) : End.NONE;
     }
 
     /** An outcome comes after its records, so a range with transactions is read twice rather than held in memory. */

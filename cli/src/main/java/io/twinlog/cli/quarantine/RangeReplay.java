@@ -2,185 +2,269 @@ package io.twinlog.cli.quarantine;
 
 import io.twinlog.core.call.Quarantined.Replay;
 import io.twinlog.core.call.Quarantined.Saved;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Works out which records of one range the writer still lacks. */
+/**
+ * Works out which records of one range the writer still lacks. The writer's log decides. Where it has lost what would, a
+ * record is doubtful.
+ */
 final class RangeReplay {
-    static final String HEADER = "twinlog.replay";
-
-    /** How long after the cut a producer may still have been retrying: five times Kafka's default delivery timeout. */
-    private static final long RETRY_WINDOW_MS = TimeUnit.MINUTES.toMillis(10);
-
-    /** Producers choose timestamps, so a few late ones do not show that the window has passed. */
-    private static final int LATE_IN_A_ROW = 1000;
-
     final Saved saved;
     final RangeReader reader;
-    private final NavigableSet<Long> done = new TreeSet<>();
-    private final Set<Long> resent = new HashSet<>();
-    private final Map<Content, Deque<Original>> lost = new HashMap<>();
+    private final Map<Long, Lost> byOffset = new LinkedHashMap<>();
 
-    /** The offsets on the writer that have been taken for a retry. */
-    private final Set<Long> matched = new HashSet<>();
+    /** The lost records that are copies themselves, by the offset and content of their originals. */
+    private final Map<List<Long>, List<Lost>> copies = new HashMap<>();
 
-    private int late;
+    private final Set<Long> contents = new HashSet<>();
+    private final Lookalikes lookalikes = new Lookalikes();
+    private final Outcomes<Found> outcomes = new Outcomes<>((found, committed) -> {
+        if (committed) {
+            found.originals().forEach(lost -> lost.fate = Fate.REPLAYED);
+            found.lookalike().ifPresent(seen -> lookalikes.add(seen, true));
+        }
+    });
+
+    /** Once compaction has shown: whether each lost key was written again after the first record that it removed. */
+    private final Map<Long, Boolean> keys = new HashMap<>();
+
+    private long latestTimestamp = -1;
+    private long from;
+    private long next;
 
     enum Fate {
         GONE,
         REPLAYED,
         /** Its producer sent it again by itself. */
-        RESENT
+        RESENT,
+        /** The writer may have had it again, or may not. */
+        DOUBTFUL
     }
 
-    private record Original(long offset, long timestamp) {}
+    private static final class Lost {
+        final Name name;
+        final Copies.Mark mark;
 
-    /** What a retry has in common with the original. */
-    private record Content(
-            @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
-        static Content of(byte @Nullable [] key, byte @Nullable [] value) {
-            return new Content(digest(key), digest(value));
+        /** False for a copy that was written without its original's name. */
+        final boolean named;
+
+        final long timestamp;
+        final long key;
+        final Lookalikes.Source source;
+        final int sequence;
+        final boolean tookEffect;
+        Fate fate = Fate.GONE;
+
+        Lost(Saved saved, LostRecord record) {
+            Name own = Name.at(saved, record);
+            Name carried = Name.carriedBy(record, own.content());
+            List<Copies.Mark> marks = Copies.marks(record);
+            name = carried != null ? carried : own;
+            mark = marks.isEmpty() ? new Copies.Mark(saved.id(), record.offset()) : marks.get(0);
+            named = marks.size() == (carried == null ? 0 : 1);
+            timestamp = record.timestamp();
+            key = Name.key(record.key());
+            source = Lookalikes.Source.of(record);
+            sequence = record.sequence();
+            tookEffect = record.tookEffect();
         }
     }
 
-    /** @param wanted the records whose fate will be asked for */
-    RangeReplay(RangeReader reader, Predicate<LostRecord> wanted) {
+    /** One of the writer's records: a copy of these, or else perhaps a retry. */
+    private record Found(List<Lost> originals, Optional<Lookalikes.Seen> lookalike) {}
+
+    RangeReplay(RangeReader reader) {
         this.reader = reader;
         saved = reader.saved();
-        List<Long> runs = saved.replay() == null ? List.of() : saved.replay().done();
-        for (int i = 0; i < runs.size(); i += 2) {
-            LongStream.range(runs.get(i), runs.get(i + 1)).forEach(done::add);
-        }
         reader.forEach(record -> {
-            if (wanted.test(record)) {
-                lost.computeIfAbsent(Content.of(record.key(), record.value()), same -> new ArrayDeque<>(1))
-                        .add(new Original(record.offset(), record.timestamp()));
-            }
+            Lost lost = new Lost(saved, record);
+            byOffset.put(record.offset(), lost);
+            LongStream.of(lost.name.offset(), lost.mark.offset())
+                    .filter(offset -> offset != record.offset())
+                    .distinct()
+                    .forEach(offset -> copies.computeIfAbsent(
+                                    List.of(offset, lost.name.content()), first -> new ArrayList<>(1))
+                            .add(lost));
+            contents.add(lost.name.content());
+            lookalikes.expect(record);
+            latestTimestamp = Math.max(latestTimestamp, record.timestamp());
         });
-    }
-
-    static @Nullable ByteBuffer digest(byte @Nullable [] bytes) {
-        try {
-            return bytes == null
-                    ? null
-                    : ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
     }
 
     static TopicPartition target(Saved saved) {
         return new TopicPartition(saved.range().topic(), saved.range().partition());
     }
 
-    /** The header's value on a record of the writer's; empty if no replay wrote it. */
-    static String mark(ConsumerRecord<byte[], byte[]> written) {
-        Header mark = written.headers().lastHeader(HEADER);
-        return mark == null || mark.value() == null ? "" : new String(mark.value(), StandardCharsets.UTF_8);
+    /** Where in the writer's log retries and copies may begin. */
+    long from() {
+        return from;
     }
 
-    boolean isEmpty() {
-        return lost.isEmpty();
+    void readFrom(long offset) {
+        from = offset;
+        next = offset;
     }
 
-    /** Where an attempt began that never reported its end. It may have committed, which the writer's log shows. */
-    @Nullable
-    Long unfinishedFrom() {
-        return saved.replay() == null ? null : saved.replay().unfinishedFrom();
-    }
-
-    void noteIfReplayed(ConsumerRecord<byte[], byte[]> written) {
-        String text = mark(written);
-        if (text.startsWith(saved.id() + "#")) {
-            noteReplayed(Long.parseLong(text.substring(saved.id().length() + 1)));
-        } else if (text.isEmpty()) {
-            // A record at its topic's size limit has no room for the header.
-            noteIfResent(written);
+    /** Takes each batch of the writer's log in turn, committed or not. */
+    void read(RecordBatch batch) {
+        if (batch.nextOffset() <= from) {
+            return;
         }
+        Integer count = batch.countOrNull();
+        boolean holed = batch.baseOffset() > next || (count != null && count < batch.nextOffset() - batch.baseOffset());
+        if (holed && keys.isEmpty()) {
+            byOffset.values().forEach(lost -> keys.put(lost.key, false));
+        }
+        next = batch.nextOffset();
+        TopicPartition partition = target(saved);
+        outcomes.read(batch, record -> find(LostRecord.onWriter(partition, batch, record)));
     }
 
-    void noteReplayed(long offset) {
-        done.add(offset);
+    private @Nullable Found find(LostRecord written) {
+        if (!keys.isEmpty()) {
+            keys.computeIfPresent(Name.key(written.key()), (key, before) -> true);
+        }
+        long content = Name.content(written);
+        if (!contents.contains(content)) {
+            return null;
+        }
+        Name carried = Name.carriedBy(written, content);
+        List<Lost> originals = originals(written, content, carried);
+        // Without a name, a copy is only known to be of something else if its offset says so.
+        boolean other = carried == null
+                && !Copies.marks(written).isEmpty()
+                && Copies.marks(written).stream()
+                        .allMatch(mark -> at(mark.offset(), content).findAny().isEmpty());
+        return new Found(
+                originals,
+                originals.isEmpty() && !other
+                        ? Optional.of(Lookalikes.Seen.of(written, content, carried))
+                        : Optional.empty());
+    }
+
+    /** Both clusters may hold a record, under ranges of different IDs. A copy without a name then shows by its timestamp. */
+    private List<Lost> originals(LostRecord written, long content, @Nullable Name carried) {
+        List<Lost> found = new ArrayList<>();
+        if (carried != null) {
+            at(carried.offset(), content)
+                    .filter(lost -> lost.name.equals(carried))
+                    .forEach(found::add);
+        }
+        List<Copies.Mark> marks = Copies.marks(written);
+        boolean named = carried != null && marks.size() == 1;
+        for (Copies.Mark mark : marks) {
+            at(mark.offset(), content)
+                    .filter(lost -> lost.mark.equals(mark)
+                            || (!(named && lost.named)
+                                    && lost.mark.offset() == mark.offset()
+                                    && !written.appendTime()
+                                    && lost.timestamp == written.timestamp()))
+                    .forEach(found::add);
+        }
+        return found;
+    }
+
+    private Stream<Lost> at(long originalOffset, long content) {
+        return Stream.concat(
+                Stream.ofNullable(byOffset.get(originalOffset)).filter(lost -> lost.name.content() == content),
+                copies.getOrDefault(List.of(originalOffset, content), List.of()).stream());
+    }
+
+    /** The name of the record that one of the writer's is a copy of; null if it is not known to be one. */
+    @Nullable
+    Name originalOf(LostRecord written) {
+        long content = Name.content(written);
+        Name carried = Name.carriedBy(written, content);
+        return carried != null
+                ? carried
+                : originals(written, content, null).stream()
+                        .map(lost -> lost.name)
+                        .findFirst()
+                        .orElse(null);
     }
 
     /**
-     * A record that was in flight at the cut was retried on the new writer, so it was never lost.
+     * Once the log is read.
      *
-     * @return whether a retry may still follow
+     * @param deleted whether retention or a deletion has taken some of it since {@link #from}
+     * @param remembersMs asked only of a compacted log: for how long it surely shows that a key was written
      */
-    boolean noteIfResent(ConsumerRecord<byte[], byte[]> written) {
-        Deque<Original> same = mark(written).isEmpty() && !matched.contains(written.offset())
-                ? lost.get(Content.of(written.key(), written.value()))
-                : null;
-        if (same != null) {
-            same.stream()
-                    .filter(one -> !resent.contains(one.offset()))
-                    .filter(one -> written.timestampType() == TimestampType.LOG_APPEND_TIME
-                            || one.timestamp() == written.timestamp())
-                    .findFirst()
-                    .ifPresent(one -> {
-                        resent.add(one.offset());
-                        matched.add(written.offset());
-                    });
+    void settle(long end, boolean deleted, LongSupplier remembersMs) {
+        outcomes.undecided().forEach(found -> {
+            found.lookalike().ifPresent(seen -> lookalikes.add(seen, false));
+            found.originals().stream()
+                    .filter(lost -> lost.fate == Fate.GONE)
+                    .forEach(lost -> lost.fate = Fate.DOUBTFUL);
+        });
+        boolean blind = deleted || ((!keys.isEmpty() || next < end) && isOlderThan(remembersMs.getAsLong()));
+        for (boolean tookEffect : List.of(true, false)) {
+            for (Lost lost : byOffset.values()) {
+                if (lost.tookEffect == tookEffect && lost.fate == Fate.GONE) {
+                    Fate fate = lookalikes.take(lost.name, lost.timestamp, lost.source, lost.sequence);
+                    lost.fate =
+                            fate == Fate.GONE && (blind || keys.getOrDefault(lost.key, false)) ? Fate.DOUBTFUL : fate;
+                }
+            }
         }
-        late = written.timestamp() < saved.timeMs() + RETRY_WINDOW_MS ? 0 : late + 1;
-        return late < LATE_IN_A_ROW;
     }
 
-    /** Counts as replayed what was replayed from another range that holds the same records. */
-    void adopt(RangeReplay twin) {
-        sharedWith(twin).stream().filter(twin.done::contains).forEach(done::add);
+    /** No later than the cut: a range is saved at the rejoin, which can be days after it. */
+    boolean isOlderThan(long ms) {
+        return System.currentTimeMillis() - Math.min(latestTimestamp, saved.timeMs()) > ms;
     }
 
-    /** The offsets at which another range holds the same record. */
-    Set<Long> sharedWith(RangeReplay twin) {
-        Map<Original, Content> theirs = new HashMap<>();
-        twin.lost.forEach((content, originals) -> originals.forEach(one -> theirs.put(one, content)));
-        Set<Long> shared = new HashSet<>();
-        lost.forEach((content, originals) -> originals.stream()
-                .filter(one -> content.equals(theirs.get(one)))
-                .forEach(one -> shared.add(one.offset())));
-        return shared;
+    boolean hasDoubts() {
+        return byOffset.values().stream().anyMatch(lost -> lost.fate == Fate.DOUBTFUL);
+    }
+
+    /** Believes the note of this range, or of another with the same records, where the log does not contradict it. */
+    void believe(RangeReplay noted) {
+        Set<Name> done = new HashSet<>();
+        Objects.requireNonNull(noted.saved.replay())
+                .offsets()
+                .forEach(offset -> Stream.ofNullable(noted.byOffset.get(offset)).forEach(lost -> done.add(lost.name)));
+        // A copy without room for its headers looks like a retry.
+        byOffset.values().stream()
+                .filter(lost -> lost.fate != Fate.GONE && done.contains(lost.name))
+                .forEach(lost -> lost.fate = Fate.REPLAYED);
+    }
+
+    private Lost lost(LostRecord record) {
+        return Objects.requireNonNull(byOffset.get(record.offset()));
+    }
+
+    Name name(LostRecord record) {
+        return lost(record).name;
     }
 
     Fate fate(LostRecord record) {
-        return done.contains(record.offset())
-                ? Fate.REPLAYED
-                : resent.contains(record.offset()) ? Fate.RESENT : Fate.GONE;
+        return lost(record).fate;
+    }
+
+    void noteReplayed(LostRecord record) {
+        lost(record).fate = Fate.REPLAYED;
     }
 
     /** The range with what is now known to be replayed. */
-    Saved noted(@Nullable Long unfinishedFrom) {
-        List<Long> runs = new ArrayList<>();
-        for (long offset : done) {
-            if (!runs.isEmpty() && Objects.equals(runs.get(runs.size() - 1), offset)) {
-                runs.set(runs.size() - 1, offset + 1);
-            } else {
-                Collections.addAll(runs, offset, offset + 1);
-            }
-        }
-        return saved.with(new Replay(runs, unfinishedFrom));
+    Saved noted(WriterLogs.Extent log, boolean unfinished) {
+        List<Long> done = Replay.runs(byOffset.entrySet().stream()
+                .filter(lost -> lost.getValue().fate == Fate.REPLAYED)
+                .mapToLong(Map.Entry::getKey));
+        return saved.with(
+                new Replay(done, unfinished ? log.end() : null, log.end(), log.generation()).over(saved.replay()));
     }
 }

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +31,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "replay",
-        description = "Write chosen records to the writer again, once, with the header " + RangeReplay.HEADER + ".",
+        description = "Write chosen records to the writer again, once, with the header " + Copies.MARK + ".",
         footer = {
             "  twinlog quarantine replay --bootstrap-server east-1:9092 --writer west-1:9092 --topic payments",
             "  twinlog quarantine replay --bootstrap-server east-1:9092 --writer west-1:9092 --all \\",
@@ -96,6 +95,18 @@ final class ReplayCommand extends ClusterCommand {
             description = "In compacted topics, also write a key that has had a newer value since.")
     boolean overwriteNewer;
 
+    @Option(
+            names = "--write-doubtful",
+            description =
+                    "Also write the records whose fate the writer's log does not show: your word that it never had them again.")
+    boolean writeDoubtful;
+
+    @Option(
+            names = "--producers-done",
+            description =
+                    "Do not wait until six minutes after the failover: your word that no producer is still retrying.")
+    boolean producersDone;
+
     @Option(names = "--dry-run", description = "Count the records and write nothing.")
     boolean dryRun;
 
@@ -128,19 +139,31 @@ final class ReplayCommand extends ClusterCommand {
                 .max()
                 .orElse(0);
         try (Remote target = options.connect(writer, writerConfig);
-                WriterLogs logs = new WriterLogs(target.clientSettings());
-                ReplayProducer producer = dryRun
-                        ? null
-                        : new ReplayProducer(
-                                target.clientSettings(), survey.codec(), Math.max(largest, survey.largestBatch()))) {
-            show(ranges, replay(holder, ranges, survey, new Replayer.Target(logs, producer, overwriteNewer)));
+                WriterLogs logs = new WriterLogs(target)) {
+            checkWriter(holder, ranges, logs.clusterId());
+            try (ReplayProducer producer = dryRun
+                    ? null
+                    : new ReplayProducer(
+                            target.clientSettings(), survey.codec(), Math.max(largest, survey.largestBatch()))) {
+                var destination = new Replayer.Target(logs, producer, overwriteNewer, writeDoubtful, producersDone);
+                show(ranges, replay(holder, ranges, survey, destination));
+            }
         } catch (KafkaException e) {
-            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw new Refusal("The replay stopped (" + cause.getMessage() + "); "
-                    + (cause instanceof RecordTooLargeException
-                            ? "raise the topic's max.message.bytes"
-                            : "check that --writer names the writer")
-                    + " and repeat it, which writes no record twice.");
+            throw new Refusal("The replay stopped ("
+                    + Objects.requireNonNullElse(e.getCause(), e).getMessage()
+                    + "); check that --writer names the writer and repeat it, which writes no record twice.");
+        }
+    }
+
+    /** A third cluster would take the records, and the writer would still lack them. */
+    private void checkWriter(Holdings holder, List<Saved> ranges, String clusterId) {
+        for (Link link : holder.links()) {
+            if (ranges.stream().anyMatch(saved -> saved.link().equals(link.name()))
+                    && !clusterId.equals(link.spec().peerClusterId())
+                    && !clusterId.equals(holder.cluster.clusterId())) {
+                throw new Refusal("%s is cluster %s, which is no part of link '%s'; give its writer as --writer."
+                        .formatted(writer.get(0), clusterId, link.name()));
+            }
         }
     }
 
@@ -185,7 +208,7 @@ final class ReplayCommand extends ClusterCommand {
                 }
             }
             peers.forEach(peer -> learn(fates, peer));
-            Replayer replayer = new Replayer(holder, target, fates);
+            Replayer replayer = new Replayer(holder, target, fates, output);
             replayer.replayRecords(
                     ranges,
                     record -> transactionalIds.isEmpty()
@@ -259,6 +282,8 @@ final class ReplayCommand extends ClusterCommand {
                         one.resent(),
                         one.superseded(),
                         one.notWhole(),
+                        one.doubtful(),
+                        one.refused(),
                         one.notChosen()),
                 "ID",
                 dryRun ? "WOULD REPLAY" : "REPLAYED",
@@ -266,15 +291,26 @@ final class ReplayCommand extends ClusterCommand {
                 "RESENT BY PRODUCER",
                 "SUPERSEDED",
                 "NOT WHOLE",
+                "DOUBTFUL",
+                "REFUSED",
                 "NOT CHOSEN");
         String leftOut = Text.table(
                 tally.leftOut(), 20, one -> List.of(one.producer(), one.reason()), "TRANSACTION LEFT OUT", "BECAUSE");
         String superseded = outcomes.stream().anyMatch(one -> one.superseded() > 0) && !overwriteNewer
                 ? "\nA superseded key has, or may have had, a newer value in its compacted topic; --overwrite-newer writes it anyway."
                 : "";
+        String doubtful = outcomes.stream().anyMatch(one -> one.doubtful() > 0)
+                ? "\nThe writer's log does not show whether a doubtful record was resent or replayed; --write-doubtful writes it anyway."
+                : "";
+        String refused =
+                Text.table(tally.refused(), 20, one -> List.of(one.topic(), one.reason()), "REFUSED BY", "BECAUSE");
         output.result(
-                Map.of("dry_run", dryRun, "ranges", outcomes, "left_out", tally.leftOut()),
-                () -> table + (leftOut.isEmpty() ? "" : "\n" + leftOut) + superseded);
-        failIf(outcomes.stream().anyMatch(one -> one.notWhole() > 0));
+                Map.of("dry_run", dryRun, "ranges", outcomes, "left_out", tally.leftOut(), "refused", tally.refused()),
+                () -> table
+                        + (leftOut.isEmpty() ? "" : "\n" + leftOut)
+                        + (refused.isEmpty() ? "" : "\n" + refused)
+                        + superseded
+                        + doubtful);
+        failIf(outcomes.stream().anyMatch(ReplayTally.Outcome::leavesRecordsOut));
     }
 }

@@ -20,12 +20,17 @@ final class ReplayRound {
     private final ReplayTally tally;
     private final Consumer<Set<RangeReplay>> beforeWriting;
     private final List<List<Item>> waiting = new ArrayList<>();
+    private Set<String> waitingTopics = Set.of();
     private long waitingRecords;
     private long waitingBytes;
 
     record Item(RangeReplay range, LostRecord record) {
         Fate fate() {
             return range.fate(record);
+        }
+
+        Name name() {
+            return range.name(record);
         }
     }
 
@@ -39,15 +44,44 @@ final class ReplayRound {
 
     /** @param group a record outside transactions, or all the records of a transaction */
     void offer(List<Item> group) {
-        long resent = group.stream().filter(item -> item.fate() == Fate.RESENT).count();
-        if (group.stream().anyMatch(item -> item.fate() == Fate.REPLAYED)) {
+        if (!group.isEmpty()
+                && Copies.TRANSACTIONAL_ID.equals(group.get(0).record().transactionalId())) {
+            // A replay's own transaction, lost in its turn, joins records that may have come back one by one.
+            Map<Fate, List<Item>> parts = group.stream().collect(Collectors.groupingBy(Item::fate));
+            count(parts.getOrDefault(Fate.REPLAYED, List.of()), Count.REPLAYED_BEFORE);
+            count(parts.getOrDefault(Fate.RESENT, List.of()), Count.RESENT);
+            offerWhole(group.stream()
+                    .filter(item -> item.fate() == Fate.GONE || item.fate() == Fate.DOUBTFUL)
+                    .toList());
+        } else {
+            offerWhole(group);
+        }
+    }
+
+    private void offerWhole(List<Item> group) {
+        Set<Fate> fates = group.stream().map(Item::fate).collect(Collectors.toSet());
+        // A replay leaves out the older of a key's two values.
+        boolean lacksSome =
+                group.stream().anyMatch(item -> item.fate() == Fate.GONE && newer.of(item.record()) == null);
+        if (fates.contains(Fate.REPLAYED) && !lacksSome) {
             count(group, Count.REPLAYED_BEFORE);
-        } else if (resent == group.size()) {
+        } else if (Set.of(Fate.RESENT).containsAll(fates)) {
             count(group, Count.RESENT);
-        } else if (resent > 0) {
+        } else if (fates.contains(Fate.RESENT) || fates.contains(Fate.REPLAYED)) {
             count(group, Count.NOT_WHOLE);
             tally.leftOut(group.get(0).record().sender(), "the writer already has some of its records");
+        } else if (fates.contains(Fate.DOUBTFUL) && !target.writesDoubtful()) {
+            if (!leaveOut(group)) {
+                count(group, Count.DOUBTFUL);
+            }
         } else {
+            // A transaction may not span links, and a topic that refuses a record must hold up no other.
+            Set<String> topics =
+                    group.stream().map(item -> item.record().topic()).collect(Collectors.toSet());
+            if (!topics.equals(waitingTopics)) {
+                flush();
+            }
+            waitingTopics = topics;
             waiting.add(group);
             waitingRecords += group.size();
             waitingBytes +=
@@ -61,23 +95,14 @@ final class ReplayRound {
     void flush() {
         List<Item> items;
         do {
-            waiting.removeIf(group -> {
-                boolean superseded = group.stream().anyMatch(this::isOverwritten);
-                if (superseded) {
-                    count(group, Count.SUPERSEDED);
-                    if (group.get(0).record().transaction() != null) {
-                        tally.superseded(group.get(0).record().sender());
-                    }
-                }
-                return superseded;
-            });
+            waiting.removeIf(this::leaveOut);
             items = inKeyOrder();
         } while (!items.isEmpty() && !write(items));
         for (Item item : items) {
-            item.range().noteReplayed(item.record().offset());
-            NewerValues.Latest latest = newer.of(item.range(), item.record());
+            item.range().noteReplayed(item.record());
+            NewerValues.Latest latest = newer.of(item.record());
             if (latest != null) {
-                latest.replayed = item.record().offset();
+                latest.replayed(item.name());
             }
         }
         waiting.forEach(group -> group.forEach(item -> tally.add(
@@ -87,22 +112,35 @@ final class ReplayRound {
         waitingBytes = 0;
     }
 
+    /** Counts a group that is superseded or that the writer does not take, and says whether it is one. */
+    private boolean leaveOut(List<Item> group) {
+        if (group.stream().anyMatch(this::isOverwritten)) {
+            count(group, Count.SUPERSEDED);
+            if (group.get(0).record().transaction() != null) {
+                tally.superseded(group.get(0).record().sender());
+            }
+            return true;
+        }
+        if (group.stream().anyMatch(item -> tally.isRefused(item.record()))) {
+            count(group, Count.REFUSED);
+            return true;
+        }
+        return false;
+    }
+
     private boolean isOverwritten(Item item) {
-        NewerValues.Latest latest = target.overwrites() ? null : newer.of(item.range(), item.record());
-        return latest != null && latest.written > item.record().offset();
+        return !target.overwrites() && newer.isOverwritten(item.range(), item.record());
     }
 
     /** Leaves out a value whose successor is replayed before it, as compaction would. */
     private List<Item> inKeyOrder() {
-        Map<NewerValues.Latest, Long> replayed = new HashMap<>();
+        Map<NewerValues.Latest, Name> replayed = new HashMap<>();
         List<Item> items = new ArrayList<>();
         for (Item item : waiting.stream().flatMap(List::stream).toList()) {
-            NewerValues.Latest latest = newer.of(item.range(), item.record());
-            if (latest == null) {
-                items.add(item);
-            } else if (replayed.getOrDefault(latest, latest.replayed)
-                    < item.record().offset()) {
-                replayed.put(latest, item.record().offset());
+            NewerValues.Latest latest = newer.of(item.record());
+            Name last = latest == null ? null : replayed.getOrDefault(latest, latest.replayed);
+            if (last == null || Name.AGE.compare(last, item.name()) < 0) {
+                replayed.put(latest, item.name());
                 items.add(item);
             }
         }
@@ -117,17 +155,21 @@ final class ReplayRound {
         }
         beforeWriting.accept(items.stream().map(Item::range).collect(Collectors.toSet()));
         var records = items.stream()
-                .map(item -> producer.copy(
-                        item.range().saved,
+                .map(item -> Copies.of(
+                        item.range(),
                         item.record(),
-                        target.logs().topic(item.record().topic()).maxBytes()))
+                        target.logs().topic(item.record().topic()).maxBytes(),
+                        producer.compresses()))
                 .toList();
-        return producer.write(records, () -> {
-            if (!target.overwrites()) {
-                newer.catchUp();
-            }
-            return items.stream().noneMatch(this::isOverwritten);
-        });
+        return producer.write(
+                records,
+                written -> {
+                    if (!target.overwrites()) {
+                        newer.catchUp(written);
+                    }
+                    return items.stream().noneMatch(this::isOverwritten);
+                },
+                tally::refused);
     }
 
     private void count(List<Item> group, Count count) {

@@ -1,11 +1,13 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.Output;
 import io.twinlog.cli.quarantine.Fates.Held;
 import io.twinlog.cli.quarantine.LostTransactions.Key;
 import io.twinlog.cli.quarantine.LostTransactions.Unit;
-import io.twinlog.core.Refusal;
+import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,32 +17,45 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes quarantined records to the writer, each at most once. A range counts as unfinished from before its first record
- * is sent until its progress is stored, and the next replay then reads from the writer what was committed.
+ * is sent until its progress is stored.
  */
 final class Replayer {
     private static final long TRANSACTION_BYTES_A_ROUND = 128 << 20;
+
+    /** For how long a producer retries by default: librdkafka's five minutes, and its last request's one. */
+    private static final long RETRY_WINDOW_MS = TimeUnit.MINUTES.toMillis(6);
 
     final ReplayTally tally = new ReplayTally();
     private final Holdings holder;
     private final Target target;
     private final Fates fates;
+    private final Output output;
+    private boolean waited;
     private final UUID run = UUID.randomUUID();
     private final Map<Loss, List<Saved>> written = new HashMap<>();
 
     /**
      * @param producer null in a dry run
      * @param overwrites whether an older value may replace a newer one in a compacted topic
+     * @param writesDoubtful the operator's word that the writer never had the doubtful records again
+     * @param producersDone the operator's word that no producer is still retrying
      */
-    record Target(WriterLogs logs, @Nullable ReplayProducer producer, boolean overwrites) {}
+    record Target(
+            WriterLogs logs,
+            @Nullable ReplayProducer producer,
+            boolean overwrites,
+            boolean writesDoubtful,
+            boolean producersDone) {}
 
     record Loss(String link, int generation) {
         static Loss of(Saved saved) {
@@ -48,7 +63,8 @@ final class Replayer {
         }
     }
 
-    Replayer(Holdings holder, Target target, Fates fates) {
+    Replayer(Holdings holder, Target target, Fates fates, Output output) {
+        this.output = output;
         this.holder = holder;
         this.target = target;
         this.fates = fates;
@@ -112,50 +128,84 @@ final class Replayer {
         if (ranges.isEmpty()) {
             return;
         }
-        Fates.Judged judged = fates.judge(ranges, wanted);
-        List<RangeReplay> relevant =
-                judged.ranges().stream().filter(range -> !range.isEmpty()).toList();
+        Fates.Judged first = fates.judge(ranges);
+        Fates.Judged judged = awaitRetries(first.ranges(), wanted) ? fates.judge(ranges) : first;
         Set<RangeReplay> begun = new HashSet<>();
-        ReplayRound round = new ReplayRound(target, newerValues(relevant, judged.ends()), tally, touched -> {
+        ReplayRound round = new ReplayRound(target, newerValues(judged, wanted), tally, touched -> {
             List<RangeReplay> fresh = touched.stream().filter(begun::add).toList();
             fresh.forEach(range -> begin(range.saved));
-            note(fresh, range -> range.noted(judged.ends().get(RangeReplay.target(range.saved))));
+            note(fresh, range -> range.noted(judged.log(range), true));
         });
-        offer.accept(relevant, round);
+        offer.accept(judged.ranges(), round);
         round.flush();
         if (target.producer() != null) {
             judged.ranges().stream()
                     .filter(range -> range.saved.replayUnfinished())
                     .forEach(begun::add);
-            note(List.copyOf(begun), range -> range.noted(null));
+            note(List.copyOf(begun), range -> range.noted(judged.log(range), false));
+            begun.forEach(range -> fates.remember(new Held(holder, range.noted(judged.log(range), false))));
         }
-        judged.ranges().forEach(range -> fates.remember(new Held(holder, range.noted(null))));
     }
 
-    private NewerValues newerValues(List<RangeReplay> ranges, Map<TopicPartition, Long> ends) {
-        NewerValues newer = new NewerValues(target.logs());
+    /** A retry that arrived after its record's copy would be stored beside it. Returns whether it waited. */
+    private boolean awaitRetries(List<RangeReplay> ranges, Predicate<LostRecord> wanted) {
+        if (target.producersDone() || waited) {
+            return false;
+        }
+        long leftMs = 0;
         for (RangeReplay range : ranges) {
-            TopicPartition partition = RangeReplay.target(range.saved);
-            if (!ends.containsKey(partition)) {
-                throw new Refusal(
-                        "The writer has no partition " + partition + "; create it, or use 'quarantine export'.");
+            long ownMs = fates.histories.sentByMs(range.saved) + RETRY_WINDOW_MS - System.currentTimeMillis();
+            if (ownMs > leftMs
+                    && has(
+                            range,
+                            wanted.and(record -> record.transaction() == null
+                                    && (range.fate(record) == Fate.GONE
+                                            || (range.fate(record) == Fate.DOUBTFUL && target.writesDoubtful()))))) {
+                leftMs = Math.min(ownMs, RETRY_WINDOW_MS);
             }
-            WriterLogs.Topic topic = target.logs().topic(partition.topic());
-            if (topic.compacted()) {
-                newer.watch(range, System.currentTimeMillis() - lostAt(range) > topic.remembersMs());
+        }
+        if (leftMs <= 0) {
+            return false;
+        }
+        boolean dryRun = target.producer() == null;
+        output.progress(
+                "%s %d s, since producers may still send these records again; --producers-done is your word that none will."
+                        .formatted(dryRun ? "A replay would first wait" : "Waiting", leftMs / 1000 + 1));
+        // Once is enough for a dry run, and for a clock that is far behind the cluster's.
+        waited = dryRun || leftMs == RETRY_WINDOW_MS;
+        long until = System.nanoTime() + (dryRun ? 0 : TimeUnit.MILLISECONDS.toNanos(leftMs));
+        while (until - System.nanoTime() > 0) {
+            LockSupport.parkNanos(until - System.nanoTime());
+        }
+        return !dryRun;
+    }
+
+    private static boolean has(RangeReplay range, Predicate<LostRecord> wanted) {
+        boolean[] found = {false};
+        range.reader.forEach(record -> found[0] |= wanted.test(record));
+        return found[0];
+    }
+
+    private NewerValues newerValues(Fates.Judged judged, Predicate<LostRecord> wanted) {
+        NewerValues newer = new NewerValues(target.logs());
+        for (RangeReplay range : judged.ranges()) {
+            Suffix place = range.saved.range();
+            if (!judged.log(range).exists()) {
+                if (has(range, wanted)) {
+                    tally.refused(
+                            ReplayTally.place(place.topic(), place.partition()),
+                            "The writer has no such partition; create it, or use 'quarantine export'.");
+                }
+            } else if (target.logs().topic(place.topic()).compacted()) {
+                newer.watch(
+                        range,
+                        range.isOlderThan(target.logs().topic(place.topic()).remembersMs()));
             }
         }
         if (!target.overwrites()) {
-            newer.catchUp();
+            newer.catchUp(List.of());
         }
         return newer;
-    }
-
-    /** No later than the cut: a range is saved at the rejoin, which can be days after it. */
-    private long lostAt(RangeReplay range) {
-        long[] latest = {-1};
-        range.reader.forEachBatch(batch -> latest[0] = Math.max(latest[0], batch.maxTimestamp()));
-        return Math.min(latest[0], range.saved.timeMs());
     }
 
     private void begin(Saved saved) {

@@ -50,8 +50,8 @@ final class Selection {
         }
         checkNames(holdings, links);
         for (Link link : links) {
-            holdings.lostTails(link.name(), generation == null ? link.generation() : generation)
-                    .ifPresent(reason -> output.progress("This is not all that was lost: " + reason + "."));
+            holdings.beyondQuarantine(link.name(), generation == null ? link.generation() : generation)
+                    .forEach(reason -> output.progress("This is not all that was lost: " + reason + "."));
         }
         if (chosen.isEmpty()) {
             output.progress("No such range is in this cluster's quarantine"

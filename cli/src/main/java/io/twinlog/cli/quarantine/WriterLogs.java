@@ -1,36 +1,61 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.Remote;
+import io.twinlog.cli.verify.Side;
+import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.EpochBands;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
-/** Reads what the writer has committed, in many partitions at once. */
+/** Reads the writer's logs as they are stored, in many partitions at once. */
 final class WriterLogs implements AutoCloseable {
     private static final Duration READ_LIMIT = Duration.ofSeconds(90);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
+    private final Remote writer;
     private final Admin admin;
-    private final Map<String, Object> reading;
-    private final Map<String, KafkaConsumer<byte[], byte[]>> consumers = new HashMap<>();
     private final Map<String, Topic> topics = new HashMap<>();
+    private @Nullable Side leaders;
+
+    /**
+     * @param topicId null if the writer has no such topic
+     * @param end the high watermark
+     * @param generation that of its leader's epoch; -1 if the writer has no such partition
+     */
+    record Extent(@Nullable UUID topicId, long start, long end, int generation) {
+        boolean exists() {
+            return generation >= 0;
+        }
+
+        boolean isOf(Saved saved) {
+            return saved.topicId().equals(topicId);
+        }
+    }
 
     /** @param remembersMs for how long a compacted topic surely shows that a key was written or deleted */
     record Topic(int maxBytes, boolean compacted, long remembersMs) {
@@ -49,13 +74,9 @@ final class WriterLogs implements AutoCloseable {
         }
     }
 
-    WriterLogs(Map<String, Object> settings) {
-        admin = Admin.create(settings);
-        reading = new HashMap<>(settings);
-        reading.remove(ConsumerConfig.GROUP_ID_CONFIG);
-        reading.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-        reading.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        reading.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
+    WriterLogs(Remote writer) {
+        this.writer = writer;
+        admin = Admin.create(writer.clientSettings());
     }
 
     Topic topic(String name) {
@@ -74,79 +95,112 @@ final class WriterLogs implements AutoCloseable {
 
     List<String> brokers() {
         return await(admin.describeCluster().nodes()).stream()
-                .map(node -> io.twinlog.client.Endpoint.of(node).toString())
+                .map(node -> Endpoint.of(node).toString())
                 .toList();
     }
 
-    /** The high watermarks of those that exist: the last stable offset may still lie below an earlier replay's records. */
-    Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
-        Set<String> present = await(admin.listTopics().names());
-        var described = await(admin.describeTopics(partitions.stream()
-                        .map(TopicPartition::topic)
-                        .filter(present::contains)
-                        .collect(Collectors.toSet()))
-                .allTopicNames());
-        Map<TopicPartition, OffsetSpec> latest = new HashMap<>();
+    /** One for each partition asked for. */
+    Map<TopicPartition, Extent> extents(Set<TopicPartition> partitions) {
+        var described = admin.describeTopics(
+                        partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet()))
+                .topicNameValues();
+        Map<TopicPartition, Extent> extents = new HashMap<>();
+        Map<TopicPartition, UUID> present = new HashMap<>();
         for (TopicPartition partition : partitions) {
-            var topic = described.get(partition.topic());
-            if (topic != null && partition.partition() < topic.partitions().size()) {
-                latest.put(partition, OffsetSpec.latest());
+            TopicDescription topic = describe(Objects.requireNonNull(described.get(partition.topic())));
+            UUID id = topic == null
+                    ? null
+                    : new UUID(
+                            topic.topicId().getMostSignificantBits(),
+                            topic.topicId().getLeastSignificantBits());
+            extents.put(partition, new Extent(id, 0, 0, -1));
+            if (topic != null
+                    && id != null
+                    && partition.partition() < topic.partitions().size()) {
+                present.put(partition, id);
             }
         }
-        Map<TopicPartition, Long> ends = new HashMap<>();
-        await(admin.listOffsets(latest).all()).forEach((partition, end) -> ends.put(partition, end.offset()));
-        return ends;
+        var starts = offsets(present.keySet(), OffsetSpec.earliest());
+        offsets(present.keySet(), OffsetSpec.latest())
+                .forEach((partition, end) -> extents.put(
+                        partition,
+                        new Extent(
+                                present.get(partition),
+                                Objects.requireNonNull(starts.get(partition)).offset(),
+                                end.offset(),
+                                EpochBands.bandOf(end.leaderEpoch().orElse(0)))));
+        return extents;
     }
 
-    /** Reads each partition from its start up to its end, or until {@code goOn} says no. */
+    private static @Nullable TopicDescription describe(KafkaFuture<TopicDescription> topic) {
+        try {
+            return await(topic);
+        } catch (UnknownTopicOrPartitionException e) {
+            return null;
+        }
+    }
+
+    private Map<TopicPartition, ListOffsetsResultInfo> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
+        return await(admin.listOffsets(partitions.stream().collect(Collectors.toMap(one -> one, one -> which)))
+                .all());
+    }
+
+    /** Gives each partition's batches in order, up to its end, with those of aborted and open transactions. */
     void scan(
             Map<TopicPartition, Long> starts,
-            Map<TopicPartition, Long> ends,
-            BiPredicate<TopicPartition, ConsumerRecord<byte[], byte[]>> goOn) {
-        scan("read_committed", starts, ends, goOn);
-    }
-
-    void scanUncommitted(
-            Map<TopicPartition, Long> starts,
-            Map<TopicPartition, Long> ends,
-            BiPredicate<TopicPartition, ConsumerRecord<byte[], byte[]>> goOn) {
-        scan("read_uncommitted", starts, ends, goOn);
-    }
-
-    private void scan(
-            String isolation,
-            Map<TopicPartition, Long> starts,
-            Map<TopicPartition, Long> ends,
-            BiPredicate<TopicPartition, ConsumerRecord<byte[], byte[]>> goOn) {
-        KafkaConsumer<byte[], byte[]> consumer = consumers.computeIfAbsent(isolation, absent -> {
-            reading.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation);
-            return new KafkaConsumer<>(reading, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        });
+            Map<TopicPartition, Extent> logs,
+            BiConsumer<TopicPartition, RecordBatch> take) {
         Map<TopicPartition, Long> open = new HashMap<>(starts);
-        open.entrySet().removeIf(start -> start.getValue() >= ends.getOrDefault(start.getKey(), 0L));
-        consumer.assign(Set.copyOf(open.keySet()));
-        consumer.resume(open.keySet());
-        open.forEach(consumer::seek);
+        Map<TopicPartition, Extent> now = logs;
         long progressAt = System.nanoTime();
-        while (!open.isEmpty()) {
-            ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(100));
-            Set<TopicPartition> finished = new HashSet<>();
-            for (var entry : open.entrySet()) {
-                TopicPartition partition = entry.getKey();
-                long position = consumer.position(partition);
-                progressAt = position > entry.setValue(position) ? System.nanoTime() : progressAt;
-                if (!records.records(partition).stream().allMatch(record -> goOn.test(partition, record))
-                        || position >= ends.getOrDefault(partition, 0L)) {
-                    finished.add(partition);
-                }
+        while (true) {
+            now.forEach((partition, log) -> open.computeIfPresent(partition, (same, at) -> Math.max(at, log.start())));
+            open.entrySet()
+                    .removeIf(at -> at.getValue()
+                            >= Objects.requireNonNull(logs.get(at.getKey())).end());
+            if (open.isEmpty()) {
+                return;
             }
-            consumer.pause(finished);
-            open.keySet().removeAll(finished);
-            if (System.nanoTime() - progressAt > READ_LIMIT.toNanos()) {
+            Map<TopicPartition, Long> before = Map.copyOf(open);
+            fetch(
+                    before,
+                    (partition, records) -> records.batches().forEach(batch -> {
+                        if (batch.baseOffset()
+                                < Objects.requireNonNull(logs.get(partition)).end()) {
+                            take.accept(partition, batch);
+                        }
+                        open.put(partition, batch.nextOffset());
+                    }));
+            if (!open.equals(before)) {
+                progressAt = System.nanoTime();
+            } else if (System.nanoTime() - progressAt > READ_LIMIT.toNanos()) {
                 throw new NoAnswer("Cannot read " + open.keySet().iterator().next()
-                        + " on the writer; repeat the command once its open transactions have ended.");
+                        + " on the writer; repeat the command once 'twinlog status' shows it well.");
+            } else {
+                LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+                leaders = null;
+                now = extents(open.keySet());
             }
         }
+    }
+
+    private void fetch(Map<TopicPartition, Long> positions, BiConsumer<TopicPartition, MemoryRecords> take) {
+        Side side = leaders != null ? leaders : new Side("the writer", writer);
+        leaders = side;
+        Map<Endpoint, Map<TopicPartition, Long>> byLeader = new HashMap<>();
+        positions.forEach((partition, position) -> Optional.ofNullable(side.leader(partition))
+                .ifPresent(leader -> byLeader.computeIfAbsent(leader, first -> new HashMap<>())
+                        .put(partition, position)));
+        Ahead.each(
+                List.copyOf(byLeader.entrySet()),
+                led -> {
+                    try {
+                        return side.fetch(led.getKey(), led.getValue());
+                    } catch (NoAnswer moved) {
+                        return Map.<TopicPartition, MemoryRecords>of();
+                    }
+                },
+                fetched -> fetched.forEach(take));
     }
 
     private static <T> T await(KafkaFuture<T> future) {
@@ -156,6 +210,5 @@ final class WriterLogs implements AutoCloseable {
     @Override
     public void close() {
         admin.close();
-        consumers.values().forEach(KafkaConsumer::close);
     }
 }

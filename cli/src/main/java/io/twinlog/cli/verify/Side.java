@@ -39,7 +39,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One cluster's partitions and leaders at one moment, and raw reads of their logs with an ordinary client's rights. */
-final class Side {
+public final class Side {
     private static final Duration LIMIT = Duration.ofSeconds(30);
     private static final int FETCH_BYTES = 8 << 20;
     private static final int SMALLEST_SHARE_BYTES = 1 << 20;
@@ -48,7 +48,7 @@ final class Side {
     private final Remote remote;
     private final Cluster cluster;
 
-    Side(String name, Remote remote) {
+    public Side(String name, Remote remote) {
         this.name = name;
         this.remote = remote;
         this.cluster = remote.<MetadataResponse>request(MetadataRequest.Builder.allTopics())
@@ -75,7 +75,7 @@ final class Side {
     }
 
     @Nullable
-    Endpoint leader(TopicPartition partition) {
+    public Endpoint leader(TopicPartition partition) {
         Node leader = cluster.leaderFor(partition);
         return leader == null ? null : Endpoint.of(leader);
     }
@@ -120,16 +120,18 @@ final class Side {
         return ranges;
     }
 
-    /** The next batches of each partition, as stored. Partitions that the leader cannot serve now are left out. */
     Map<TopicPartition, MemoryRecords> fetch(Endpoint leader, List<Comparison> wanted) {
+        Map<TopicPartition, Long> positions = new LinkedHashMap<>();
+        wanted.forEach(one -> positions.put(one.partition, one.position()));
+        return fetch(leader, positions);
+    }
+
+    /** The next batches of each partition, as stored. Partitions that the leader cannot serve now are left out. */
+    public Map<TopicPartition, MemoryRecords> fetch(Endpoint leader, Map<TopicPartition, Long> wanted) {
         int share = Math.max(SMALLEST_SHARE_BYTES, FETCH_BYTES / wanted.size());
         Map<TopicPartition, FetchRequest.PartitionData> request = new LinkedHashMap<>();
-        for (Comparison one : wanted) {
-            request.put(
-                    one.partition,
-                    new FetchRequest.PartitionData(
-                            topicId(one.partition), one.position(), -1, share, Optional.empty()));
-        }
+        wanted.forEach((partition, position) -> request.put(
+                partition, new FetchRequest.PartitionData(topicId(partition), position, -1, share, Optional.empty())));
         FetchResponse response = call(
                 leader,
                 FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 0, request)

@@ -3,107 +3,173 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined.Replay;
-import io.twinlog.core.call.Quarantined.Saved;
-import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
 
 class RangeReplayTest {
     private static final long TIME = 1_000;
+    private static final long NOBODY = RecordBatch.NO_PRODUCER_ID;
 
     @Test
-    void whatWasReplayedFromTheOtherClustersCopyIsLeftOut() {
-        RangeReplay suffix = range("suffix", null, "a", "b", "c", "d");
-        suffix.adopt(range("cut", new Replay(List.of(10L, 12L), null), "a", "b", "c"));
+    void aCopyCountsWhicheverRangeItCameFromButOnlyOnceCommitted() {
+        ModelLog log = new ModelLog(false);
+        Stream.of("a", "b", "c").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        ModelLog.Range suffix = log.failOver(0);
+        log.replay(suffix.twin(2), true);
+        log.replay(suffix, false);
 
-        assertThat(written(suffix)).containsExactly("c", "d");
-        assertThat(suffix.noted(null).replay()).isEqualTo(new Replay(List.of(10L, 14L), null));
+        assertThat(log.fates(suffix)).containsExactly(Fate.REPLAYED, Fate.REPLAYED, Fate.GONE);
     }
 
     @Test
     void otherRecordsThatOnceHadTheSameOffsetsAreNoCopies() {
-        RangeReplay suffix = range("later", null, "a", "b");
-        suffix.adopt(range("earlier", new Replay(List.of(10L, 12L), null), "b", "a"));
+        ModelLog log = new ModelLog(false);
+        log.send(NOBODY, 0, 0, TIME, "a");
+        ModelLog.Range earlier = log.failOver(0);
+        log.send(NOBODY, 0, 0, TIME + 1, "a");
+        ModelLog.Range later = log.failOver(0);
+        log.replay(earlier, true);
 
-        assertThat(written(suffix)).containsExactly("a", "b");
+        assertThat(log.fates(later)).containsExactly(Fate.GONE);
     }
 
     @Test
-    void aRetryIsFoundBehindARecordFromTheFutureAndCountsOnce() {
-        RangeReplay suffix = range("suffix", null, "a", "a", "b");
+    void aRetryIsFoundBehindRecordsFromTheFutureAndCountsOnce() {
+        ModelLog log = new ModelLog(false);
+        Stream.of("a", "a", "b").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        ModelLog.Range suffix = log.failOver(0);
+        IntStream.range(0, 2000).forEach(i -> log.send(NOBODY, 0, 0, Long.MAX_VALUE, "x"));
+        log.send(NOBODY, 0, 0, TIME, "a");
+        log.send(NOBODY, 0, 0, TIME + 1, "b");
 
-        assertThat(suffix.noteIfResent(onWriter("x", Long.MAX_VALUE))).isTrue();
-        suffix.noteIfResent(onWriter("a", TIME));
-        suffix.noteIfResent(onWriter("b", TIME + 1));
-
-        assertThat(written(suffix)).containsExactly("a", "b");
+        assertThat(log.fates(suffix)).containsExactly(Fate.RESENT, Fate.GONE, Fate.GONE);
     }
 
-    private static RangeReplay range(String id, Replay replay, String... values) {
-        byte[] batch = Utils.toArray(MemoryRecords.withRecords(
-                        10,
-                        Compression.NONE,
-                        Stream.of(values)
-                                .map(value -> new SimpleRecord(TIME, value.getBytes(UTF_8)))
-                                .toArray(SimpleRecord[]::new))
-                .buffer());
-        Suffix suffix = new Suffix("payments", 0, 10, 10 + values.length);
-        return new RangeReplay(
-                new RangeReader(
-                        new Saved(
-                                id,
-                                "main",
-                                2,
-                                TIME,
-                                new UUID(1, 1),
-                                suffix,
-                                values.length,
-                                batch.length,
-                                0,
-                                List.of(0L),
-                                replay,
-                                null),
-                        piece -> batch,
-                        Map.of()),
-                record -> true);
+    @Test
+    void withinOneEpochOfAProducerTheSequenceDecides() {
+        for (boolean appendTime : List.of(false, true)) {
+            ModelLog log = new ModelLog(appendTime);
+            log.send(7, 0, 0, TIME, "fare");
+            log.send(7, 0, 1, TIME, "fare");
+            ModelLog.Range suffix = log.failOver(0);
+            log.send(7, 0, 1, TIME, "fare");
+            log.send(7, 0, 2, TIME, "fare");
+            assertThat(log.fates(suffix)).containsExactly(Fate.GONE, Fate.RESENT);
+
+            log.send(7, 1, 0, TIME, "fare");
+            assertThat(log.fates(suffix)).containsExactly(appendTime ? Fate.DOUBTFUL : Fate.RESENT, Fate.RESENT);
+        }
     }
 
-    private static ConsumerRecord<byte[], byte[]> onWriter(String value, long timestamp) {
-        return new ConsumerRecord<>(
-                "payments",
-                0,
-                10,
-                timestamp,
-                TimestampType.CREATE_TIME,
-                0,
-                1,
-                null,
-                value.getBytes(UTF_8),
-                new RecordHeaders(),
-                Optional.empty());
+    @Test
+    void aCopyByRelease030IsKnownByItsMark() {
+        for (boolean appendTime : List.of(false, true)) {
+            ModelLog log = new ModelLog(appendTime);
+            Stream.of("a", "b").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+            ModelLog.Range suffix = log.failOver(0);
+            ModelLog.Range twin = suffix.twin(1);
+            log.commit(TIME, "a", new RecordHeader(Copies.MARK, (twin.saved().id() + "#0").getBytes(UTF_8)));
+
+            assertThat(log.fates(twin)).containsExactly(Fate.REPLAYED);
+            assertThat(log.fates(suffix)).containsExactly(appendTime ? Fate.DOUBTFUL : Fate.REPLAYED, Fate.GONE);
+
+            ModelLog.Range lostCopy = log.failOver(0);
+            log.replay(lostCopy, true);
+            assertThat(log.fates(twin)).containsExactly(Fate.REPLAYED);
+        }
     }
 
-    private static List<String> written(RangeReplay replay) {
-        List<String> values = new ArrayList<>();
-        replay.reader.forEach(record -> {
-            if (replay.fate(record) == RangeReplay.Fate.GONE) {
-                replay.noteReplayed(record.offset());
-                values.add(new String(record.value(), UTF_8));
+    @Test
+    void headersThatAnApplicationForwardedNameNothing() {
+        ModelLog log = new ModelLog(false);
+        log.send(NOBODY, 0, 0, TIME, "a");
+        ModelLog.Range suffix = log.failOver(0);
+        Header[] headers = log.copies(suffix).get(0).headers().toArray();
+        log.commit(TIME, "made from a", headers);
+
+        assertThat(log.fates(suffix)).containsExactly(Fate.GONE);
+    }
+
+    @Test
+    void aNoteSettlesOnlyWhatTheLogCannot() {
+        ModelLog log = new ModelLog(false);
+        Stream.of("a", "b").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        ModelLog.Range noted = log.failOver(0).with(new Replay(List.of(0L, 1L), null));
+        log.send(NOBODY, 0, 0, TIME, "later");
+        assertThat(log.fates(noted)).containsExactly(Fate.GONE, Fate.GONE);
+
+        log.deleteAll();
+        assertThat(log.fates(noted)).containsExactly(Fate.REPLAYED, Fate.DOUBTFUL);
+    }
+
+    @Test
+    void compactionLeavesDoubtAboutTheKeysThatItMayHaveTaken() {
+        ModelLog log = new ModelLog(false);
+        Stream.of("a=1", "b=1").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        ModelLog.Range suffix = log.failOver(0);
+        Stream.of("a=1", "a=2").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        log.compactAway(0);
+
+        assertThat(log.fates(suffix)).containsExactly(Fate.DOUBTFUL, Fate.GONE);
+    }
+
+    @Test
+    void anOvertakenReplayErasesNoProgressButALaterGenerationDoes() {
+        Replay stored = new Replay(List.of(0L, 100L), null, 5L, 2);
+
+        assertThat(new Replay(List.of(100L, 101L), 200L, 200L, 2).over(stored))
+                .isEqualTo(new Replay(List.of(0L, 101L), 200L, 5L, 2));
+        assertThat(new Replay(List.of(), 7L, 7L, 3).over(stored).done()).isEmpty();
+    }
+
+    /** Payments, retries, failovers and whole, interrupted and repeated replays, in any order and without any note. */
+    @Test
+    void eachPaymentEndsOnTheWriterOnceOrIsNamedAsDoubtful() {
+        for (int seed = 0; seed < 1000; seed++) {
+            Random random = new Random(seed);
+            ModelLog log = new ModelLog(seed % 2 == 0);
+            List<ModelLog.Range> quarantines = new ArrayList<>();
+            int payments = 0;
+            for (int step = 0; step < 30; step++) {
+                switch (random.nextInt(4)) {
+                    case 0 -> {
+                        log.send(7, 0, payments, TIME + payments, "p" + payments);
+                        payments++;
+                    }
+                    case 1 -> {
+                        boolean inFlight = log.endsWith("p" + (payments - 1)) && random.nextBoolean();
+                        ModelLog.Range lost = log.failOver(log.someCut(random));
+                        quarantines.addAll(List.of(lost, lost.twin(random.nextInt(lost.size() + 1))));
+                        if (inFlight && lost.size() > 0) {
+                            log.send(7, random.nextInt(2), payments - 1, TIME + payments - 1, "p" + (payments - 1));
+                        }
+                    }
+                    default ->
+                        quarantines.stream()
+                                .skip(random.nextInt(quarantines.size() + 1))
+                                .findFirst()
+                                .ifPresent(range -> log.replay(range, random.nextInt(4) > 0));
+                }
             }
-        });
-        return values;
+            Collections.shuffle(quarantines, random);
+            quarantines.forEach(range -> log.replay(range, true));
+
+            Set<String> accounted = new HashSet<>(log.committed());
+            quarantines.forEach(range -> accounted.addAll(log.doubtful(range)));
+            assertThat(log.committed()).as("seed %d", seed).doesNotHaveDuplicates();
+            assertThat(accounted).as("seed %d", seed).hasSize(payments);
+        }
     }
 }

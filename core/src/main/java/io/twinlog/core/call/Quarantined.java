@@ -3,11 +3,16 @@ package io.twinlog.core.call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The command line's calls about quarantine, to any broker of the cluster that holds it. */
@@ -97,8 +102,53 @@ public interface Quarantined {
     /**
      * @param done the offsets that were replayed: the start and end of each run, in turn
      * @param unfinishedFrom the writer's log end when a replay began that has not reported its end; otherwise null
+     * @param lowestFrom the lowest such end of any replay; null before release 0.3.1
+     * @param generation the writer's when {@code done} was true; null before release 0.3.1
      */
-    record Replay(List<Long> done, @Nullable Long unfinishedFrom) {}
+    record Replay(
+            List<Long> done,
+            @Nullable Long unfinishedFrom,
+            @Nullable Long lowestFrom,
+            @Nullable Integer generation) {
+        public Replay(List<Long> done, @Nullable Long unfinishedFrom) {
+            this(done, unfinishedFrom, null, null);
+        }
+
+        public static List<Long> runs(LongStream offsets) {
+            List<Long> runs = new ArrayList<>();
+            offsets.sorted().forEachOrdered(offset -> {
+                if (!runs.isEmpty() && runs.get(runs.size() - 1) >= offset) {
+                    runs.set(runs.size() - 1, offset + 1);
+                } else {
+                    Collections.addAll(runs, offset, offset + 1);
+                }
+            });
+            return runs;
+        }
+
+        public LongStream offsets() {
+            return IntStream.range(0, done.size() / 2)
+                    .boxed()
+                    .flatMapToLong(run -> LongStream.range(done.get(2 * run), done.get(2 * run + 1)));
+        }
+
+        /** A replay that was overtaken must not erase the other's progress. A later generation has judged it all anew. */
+        public Replay over(@Nullable Replay stored) {
+            if (stored == null) {
+                return this;
+            }
+            int order =
+                    generation == null ? 0 : generation.compareTo(Objects.requireNonNullElse(stored.generation, -1));
+            return new Replay(
+                    order == 0 ? runs(LongStream.concat(offsets(), stored.offsets())) : order > 0 ? done : stored.done,
+                    unfinishedFrom,
+                    Stream.of(lowestFrom, stored.lowestFrom)
+                            .filter(Objects::nonNull)
+                            .min(Long::compare)
+                            .orElse(null),
+                    order > 0 ? generation : stored.generation);
+        }
+    }
 
     /** @param link null for every link */
     record ListQuarantine(@Nullable String link) implements Call<Listing> {}

@@ -60,7 +60,7 @@ class QuarantineIT {
                             .path("records"))
                     .hasToString("{\"ahead\":2}");
 
-            String[] replay = {"quarantine", "replay", "--writer", west, "--topic", TOPIC};
+            String[] replay = {"quarantine", "replay", "--writer", west, "--topic", TOPIC, "--producers-done"};
             JsonNode first = sandbox.twinlog("east", replay).path("ranges").get(0);
             assertThat(List.of(
                             first.path("replayed").asInt(),

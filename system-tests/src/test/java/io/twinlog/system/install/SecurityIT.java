@@ -278,7 +278,12 @@ class SecurityIT {
                 .contains("\"offset\":" + pair.written.size()));
 
         String[] replay = {
-            "quarantine", "replay", "--all", "--writer", sandbox.east().direct()
+            "quarantine",
+            "replay",
+            "--all",
+            "--producers-done",
+            "--writer",
+            sandbox.east().direct()
         };
         String[] asMonitor = Stream.concat(Stream.of(replay), Stream.of("--writer-command-config=" + monitor))
                 .toArray(String[]::new);

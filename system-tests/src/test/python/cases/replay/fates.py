@@ -1,0 +1,120 @@
+"""One failover loses records of several topics, and the new writer's log must decide each one's fate:
+
+- `fares` (LogAppendTime): later payments have the same keys and values, but other headers. All are gone.
+- `tolls` (LogAppendTime): another producer writes equal records, which may be retries. All are doubtful.
+- `due`: the retries are stamped 15 minutes ahead. All were resent.
+- `expired`: the retries are deleted before the rejoin. All are doubtful, and written only on the operator's word.
+- `strict` refuses old timestamps, and `zone`, which sorts after it, must come back all the same.
+
+Without the operator's word, a replay waits for the producers' retries. It refuses a writer that is not the link's.
+"""
+
+import subprocess
+import time
+from collections import Counter
+
+from books import (
+    answer,
+    brief,
+    come_back,
+    create,
+    delete_records,
+    fail_over,
+    lost,
+    messages,
+    replay,
+    replay_args,
+    send,
+    settle,
+    stop_mirroring,
+    values,
+)
+from lib import TWINLOG, main, named, need, pair, write
+
+APPEND_TIME = {"message.timestamp.type": "LogAppendTime"}
+
+
+def fares(ids):
+    return [{"key": f"card-{i % 100}", "value": "2.80", "headers": {"payment": str(i)}} for i in ids]
+
+
+def first_words(p):
+    """What a replay says first when it is not told that the producers are done. It must write nothing meanwhile."""
+    args = [word for word in replay_args(p, "east", "west", "--topic", "zone") if word != "--producers-done"]
+    with subprocess.Popen(
+        [TWINLOG, *args], stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+    ) as waiting:
+        words = next((line for line in waiting.stderr if "--producers-done" in line), "")
+        waiting.kill()
+    return words
+
+
+def check():
+    with pair() as p:
+        for topic, settings in {
+            "fares": APPEND_TIME,
+            "tolls": APPEND_TIME,
+            "due": {},
+            "expired": {},
+            "strict": {"message.timestamp.before.max.ms": "10000"},
+            "zone": {},
+        }.items():
+            create(p, topic, settings=settings)
+        settle(p, "west")
+        stop_mirroring(p, "east")
+        now = int(time.time() * 1000)
+        repeated = {
+            "tolls": [{"key": f"car-{i}", "value": "1.50"} for i in range(10)],
+            "due": [{"value": value, "timestamp": now + 15 * 60_000} for value in named("p", 0, 3000)],
+            "expired": [{"value": value, "timestamp": now} for value in named("p", 0, 20)],
+        }
+        send(p.east, "fares", fares(range(100)))
+        for topic, records in repeated.items():
+            send(p.east, topic, records)
+        write(p.east, "strict", named("p", 0, 30))
+        too_old = time.time() + 11
+        write(p.east, "zone", named("p", 0, 40))
+        fail_over(p, "east")
+        for topic, records in repeated.items():
+            send(p.west, topic, records)
+        send(p.west, "fares", fares(range(100, 200)))
+        delete_records(p.west, "expired")
+        come_back(p, "east")
+
+        wrong = []
+
+        def expect(what, got, wanted):
+            if got != wanted:
+                wrong.append(f"{what}: {got}, not {wanted}")
+
+        code, report = lost(p, "west")
+        expect("lost's exit status", code, 1)
+        expect("gone", report["topics"], {"fares": 100, "strict": 30, "zone": 40})
+        expect("resent and doubtful", (report["resent"], report.get("doubtful")), (3000, 30))
+        expect("named as doubtful", "expired-0, tolls-0" in str(report["unknown"]).replace(" and ", ", "), True)
+        expect("a replay without the word", first_words(p).startswith("Waiting"), True)
+        expect("written before the retries' end", len(values(p.west, "zone")), 0)
+
+        time.sleep(max(0, too_old - time.time()))
+        code, document = answer(*replay_args(p, "east", "west", "--all"))
+        expect("the replay", (code, [one["topic"] for one in document.get("refused", [])]), (1, ["strict"]))
+        back = {topic: len(values(p.west, topic)) for topic in ("tolls", "due", "expired", "strict", "zone")}
+        expect("on the writer", back, {"tolls": 10, "due": 3000, "expired": 0, "strict": 0, "zone": 40})
+        paid = Counter(int(dict(m.headers())["payment"]) for m in messages(p.west, "fares"))
+        expect("fares paid, and most often", (len(paid), max(paid.values())), (200, 1))
+        need(not wrong, "; ".join(wrong))
+
+        for column in ("replayed", "replayed_before"):
+            done = replay(p, "east", "west", "--topic", "expired,tolls", "--write-doubtful")
+            expect("on the operator's word", done, (0, {column: 30}))
+        delete_records(p.west, "zone")
+        expect(
+            "once the copies have expired", replay(p, "east", "west", "--topic", "zone"), (0, {"replayed_before": 40})
+        )
+        code, report = lost(p, "west")
+        expect(f"the last account ({brief(report)})", (code, report["topics"]), (0, {"strict": 30}))
+        need(not wrong, "; ".join(wrong))
+        return "each record has its true fate"
+
+
+main(check)
