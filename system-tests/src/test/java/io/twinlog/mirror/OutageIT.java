@@ -145,24 +145,33 @@ class OutageIT {
         east.write(large, List.of("a=2"));
         east.compactUntil(large, replica -> !replica.records().contains("a=1"));
         west.twinlog("link", "alter", "--throttle", "10000");
-        west.twinlog("link", "resume");
-        // It has passed the recovery point, and holds no value of "a".
-        eventually().until(() -> west.offset(large, OffsetSpec.latest()) > 2);
-        assertThat(west.twinlog("status").toString()).contains("copying-again");
+        try {
+            west.twinlog("link", "resume");
+            // It has passed the recovery point, and holds no value of "a".
+            eventually().until(() -> west.offset(large, OffsetSpec.latest()) > 2);
+            assertThat(west.twinlog("status").toString()).contains("copying-again");
+            // The earlier copy would rightly open until the point's next sweep, every ten seconds, has passed its end.
+            eventually()
+                    .untilAsserted(() -> assertThat(
+                                    west.twinlog("failover", "--dry-run").path("pending"))
+                            .extracting(JsonNode::asText)
+                            .contains("large-0"));
 
-        sandbox.cut(Sandbox.EAST, Sandbox.WEST);
-        committing.commitTransaction();
-        List.of(spoilt, noted).forEach(partition -> east.write(partition, List.of("a=suffix")));
-        east.compactUntil(spoilt, replica -> !replica.records().contains("a=1"));
-        JsonNode foretold = west.twinlog("failover", "--dry-run");
-        List.of(expiring, unlinked).forEach(partition -> east.write(partition, numbered("suffix", 3)));
-        JsonNode failover = west.twinlog("failover", "--depose-live-writer");
+            sandbox.cut(Sandbox.EAST, Sandbox.WEST);
+            committing.commitTransaction();
+            List.of(spoilt, noted).forEach(partition -> east.write(partition, List.of("a=suffix")));
+            east.compactUntil(spoilt, replica -> !replica.records().contains("a=1"));
+            JsonNode foretold = west.twinlog("failover", "--dry-run");
+            List.of(expiring, unlinked).forEach(partition -> east.write(partition, numbered("suffix", 3)));
+            JsonNode failover = west.twinlog("failover", "--depose-live-writer");
 
-        for (JsonNode report : List.of(foretold, failover)) {
-            assertThat(report.path("pending")).extracting(JsonNode::asText).containsExactly("large-0");
-            assertThat(Site.ranges(report.path("gaps"), gapped)).containsExactly("2-4");
+            for (JsonNode report : List.of(foretold, failover)) {
+                assertThat(report.path("pending")).extracting(JsonNode::asText).containsExactly("large-0");
+                assertThat(Site.ranges(report.path("gaps"), gapped)).containsExactly("2-4");
+            }
+        } finally {
+            west.twinlog("link", "alter", "--throttle", "0");
         }
-        west.twinlog("link", "alter", "--throttle", "0");
         west.configure("large", "unclean.leader.election.enable", "true");
         west.write(large, List.of("after=1"));
         eventually()
