@@ -39,6 +39,9 @@ final class PermissionsCommand extends ClusterCommand {
         if (permission.pending()) {
             return (permission.exists() ? "set" : "removed") + " here, and yet to cross";
         }
-        return permission.narrowed() ? "for linked names only" : "";
+        if (permission.lifted()) {
+            return "lifted for linked names";
+        }
+        return permission.narrowed() ? "only for names that are or were linked" : "";
     }
 }

@@ -49,7 +49,9 @@ final class Side implements AutoCloseable {
     }
 
     Uuid create(String topic, int partitions, Map<String, String> settings) throws Exception {
-        return admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3).configs(settings)))
+        return admin.createTopics(List.of(new NewTopic(topic, partitions, (short)
+                                Math.min(3, sandbox.cluster(name).brokers().size()))
+                        .configs(settings)))
                 .topicId(topic)
                 .get();
     }

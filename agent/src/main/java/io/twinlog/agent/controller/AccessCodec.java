@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
@@ -67,14 +68,23 @@ public final class AccessCodec {
 
     /** Super users, and the logins of either cluster's brokers: one cluster must not set the other's passwords. */
     public static Set<String> staying(Map<?, ?> nodeSettings, Collection<StandardAcl> acls) {
+        return superUsersAnd(nodeSettings, acls, acl -> acl.admittedNode() != null);
+    }
+
+    /** Those of them that are surely no application, unlike a principal that merely has All on the cluster. */
+    public static Set<String> nodes(Map<?, ?> nodeSettings, Collection<StandardAcl> acls) {
+        return superUsersAnd(nodeSettings, acls, acl -> acl.allowsOnCluster("CLUSTER_ACTION"));
+    }
+
+    private static Set<String> superUsersAnd(
+            Map<?, ?> nodeSettings, Collection<StandardAcl> acls, Predicate<AccessEntry> admits) {
         Set<String> principals = new TreeSet<>();
         for (String name : Objects.toString(nodeSettings.get("super.users"), "").split(";", -1)) {
             principals.add(name.trim());
         }
         acls.stream()
-                .filter(acl -> acl.resourceType() == ResourceType.CLUSTER)
-                .map(acl -> of(acl).admittedNode())
-                .filter(Objects::nonNull)
+                .filter(acl -> acl.resourceType() == ResourceType.CLUSTER && admits.test(of(acl)))
+                .map(StandardAcl::principal)
                 .forEach(principals::add);
         return principals;
     }
@@ -82,10 +92,10 @@ public final class AccessCodec {
     /** What a metadata record makes of a permission, without a secret; null if it concerns none. */
     static @Nullable Permission change(ApiMessage record, Map<Uuid, StandardAcl> acls) {
         if (record instanceof AccessControlEntryRecord added) {
-            return changed(of(StandardAcl.fromRecord(added)), true);
+            return change(StandardAcl.fromRecord(added), true);
         }
         if (record instanceof RemoveAccessControlEntryRecord removed) {
-            return changed(of(Objects.requireNonNull(acls.get(removed.id()))), false);
+            return change(Objects.requireNonNull(acls.get(removed.id())), false);
         }
         if (record instanceof UserScramCredentialRecord set) {
             return changed(named(set.name(), set.mechanism()), true);
@@ -102,6 +112,10 @@ public final class AccessCodec {
             return changed(of(setting.resourceName(), setting.name(), ""), setting.value() != null);
         }
         return null;
+    }
+
+    static Permission change(StandardAcl acl, boolean exists) {
+        return changed(of(acl), exists);
     }
 
     private static Permission changed(AccessEntry entry, boolean exists) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -8,6 +9,8 @@ import net.bytebuddy.asm.Advice;
 import net.bytebuddy.implementation.bytecode.assign.Assigner;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.feature.Features;
 import org.apache.kafka.common.feature.SupportedVersionRange;
@@ -82,6 +85,20 @@ final class ControllerAdvice {
                 @Advice.Argument(0) String name,
                 @Advice.Argument(value = 2, readOnly = false, typing = Assigner.Typing.DYNAMIC) Object operation) {
             operation = ControllerHooks.reviewed(name, operation);
+        }
+    }
+
+    static final class CreateAcls {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.Argument(1) List<AclBinding> acls) {
+            ControllerHooks.commanded(acls, Collections.emptyList());
+        }
+    }
+
+    static final class DeleteAcls {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.Argument(1) List<AclBindingFilter> filters) {
+            ControllerHooks.commanded(Collections.emptyList(), filters);
         }
     }
 

@@ -8,6 +8,7 @@ import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.TopicSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +43,18 @@ public interface ControllerCalls {
     /** Moves the cluster into its own range of producer IDs, if every node has the agent. */
     record ClaimProducerIds() implements Call<Applied> {}
 
-    /** Takes changes of permissions from the other cluster. */
-    record MergePermissions(List<Update> updates) implements Call<Applied> {}
+    /**
+     * Takes changes of permissions from the other cluster.
+     *
+     * @param settled the revocations that have met all that the other cluster had
+     */
+    record MergePermissions(List<Update> updates, List<Revocation> settled) implements Call<Applied> {
+        public MergePermissions {
+            settled = Objects.requireNonNullElse(settled, List.of());
+        }
+    }
 
-    /** Once the last link is gone: removes the notes of permissions. */
+    /** Once the last link is gone: removes these notes of permissions, but for what keeps an ACL narrow. */
     record ForgetPermissions(List<String> fingerprints) implements Call<Applied> {}
 
     /**

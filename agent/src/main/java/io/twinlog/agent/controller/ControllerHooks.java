@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import kafka.server.ControllerApis;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the controller's advice calls. A process has one controller at most. Null lets Kafka go ahead. */
 public final class ControllerHooks {
+    /** From the request to the operation that Kafka queues for it, on the same thread. */
+    private static final ThreadLocal<PermissionGuard.Command> COMMAND =
+            ThreadLocal.withInitial(() -> PermissionGuard.Command.OTHER);
+
     private static volatile @Nullable ControllerNode node;
 
     private ControllerHooks() {}
@@ -31,12 +37,19 @@ public final class ControllerHooks {
         return Objects.requireNonNull(node).calls().intercept(request, apis.requestChannel(), apis.authHelper());
     }
 
+    public static void commanded(List<AclBinding> created, List<AclBindingFilter> deleted) {
+        COMMAND.set(new PermissionGuard.Command(created, deleted));
+    }
+
     /** Only Kafka's own periodic tasks are queued before the controller is built. */
     public static Object reviewed(String name, Object operation) {
         ControllerNode built = node;
+        PermissionGuard.Command command = COMMAND.get();
+        COMMAND.remove();
         return built == null || name.startsWith(MetadataLog.OWN_OPERATION)
                 ? operation
-                : TwinlogPermissions.reviewed(operation, built.permissionGuard()::review);
+                : TwinlogPermissions.reviewed(
+                        operation, records -> built.permissionGuard().review(command, records));
     }
 
     public static @Nullable ApiError refuseCreation(String topic) {

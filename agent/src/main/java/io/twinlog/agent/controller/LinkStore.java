@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class LinkStore {
     private final MetadataLog log;
     private final ServingStore serving;
+    private final NarrowedAcls narrowed;
     private final OwnGrants ownGrants = new OwnGrants();
     private final DeletedLinks deleted = new DeletedLinks();
     private final GrantReads grantReads = new GrantReads();
@@ -42,7 +43,8 @@ final class LinkStore {
 
     private @Nullable CompletableFuture<Store.Links> queuedRead;
 
-    LinkStore(MetadataLog log, ServingStore serving) {
+    LinkStore(MetadataLog log, ServingStore serving, NarrowedAcls narrowed) {
+        this.narrowed = narrowed;
         this.log = log;
         this.serving = serving;
     }
@@ -108,9 +110,9 @@ final class LinkStore {
             deleted.add(current);
             notePromotion(current, batch);
             dropShadows(current.spec(), batch);
-            if (links.size() == 1) {
-                AgentFeature.release(batch);
-            }
+        }
+        if (current != null) {
+            narrowed.linkChanged(current, next, batch);
         }
         write(StateCodec.changes(log.quorum().settings(LinkView.STATE), commit), batch);
         if (!Objects.equals(current, next)) {

@@ -2,14 +2,17 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.Reach;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.permissions.Update;
+import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
@@ -31,21 +34,63 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
 final class MirrorAccess {
     private final MetadataLog log;
     private final TwinlogPermissions kafka;
+    private final NarrowedAcls narrowed;
+    private final String clusterId;
 
-    MirrorAccess(MetadataLog log, TwinlogPermissions kafka) {
+    MirrorAccess(MetadataLog log, TwinlogPermissions kafka, NarrowedAcls narrowed, String clusterId) {
         this.log = log;
         this.kafka = kafka;
+        this.narrowed = narrowed;
+        this.clusterId = clusterId;
     }
 
     Map<String, String> merge(ControllerCalls.MergePermissions call, Batch batch) {
-        return log.links().isEmpty()
-                ? Map.of()
-                : apply(
-                        call.updates().stream()
-                                .filter(update ->
-                                        stampOf(update.next()).changed().equals(update.expected()))
-                                .toList(),
-                        batch);
+        for (Revocation settled : call.settled()) {
+            if (Json.write(settled).equals(kafka.setting(PermissionNotes.RESOURCE, settled.key()))) {
+                batch.add(PermissionNotes.removal(settled.key()));
+            }
+        }
+        List<Update> updates = call.updates().stream()
+                .filter(update -> !log.links().isEmpty()
+                        && stampOf(update.next()).changed().equals(update.expected()))
+                .toList();
+        return apply(
+                narrowed.inForce() && updates.stream().anyMatch(MirrorAccess::altersAcl) ? onArrival(updates) : updates,
+                batch);
+    }
+
+    private static boolean altersAcl(Update update) {
+        return update.alters() && update.next().kind() == AccessEntry.Kind.ACL;
+    }
+
+    /** Here and not on the driver, so that no revocation or change of a link can come in between. */
+    private List<Update> onArrival(List<Update> updates) {
+        List<Revocation> revocations = Revocation.in(log.quorum().settings(PermissionNotes.RESOURCE));
+        Set<StandardAcl> held = Set.copyOf(kafka.acls().values());
+        Reach reach = narrowed.reach();
+        return updates.stream()
+                .map(update -> {
+                    if (!altersAcl(update)) {
+                        return update;
+                    }
+                    Permission next = update.next();
+                    Stamp before = stampOf(next);
+                    if (next.exists()
+                            && revocations.stream().anyMatch(revocation -> revokes(revocation, next, before))) {
+                        Stamp revoked =
+                                before.after(next.stamp().changedAgain(clusterId, System.currentTimeMillis()), true);
+                        return new Update(update.expected(), next.with(null, revoked), false);
+                    }
+                    Permission ours = next.with(held.contains(AccessCodec.acl(next.entry())) ? "" : null, before);
+                    return new Update(update.expected(), reach.onArrival(next, ours), true);
+                })
+                .toList();
+    }
+
+    /** Where the deletion found the grant, it is in the stamp, and a grant that still wins was made in its knowledge. */
+    private boolean revokes(Revocation revocation, Permission grant, Stamp before) {
+        return before.changed().getOrDefault(clusterId, 0L) < revocation.atMillis()
+                && revocation.matches(grant.entry());
     }
 
     /** From a writer that keeps no stamps, so ours would no longer describe what it changes. */
@@ -60,13 +105,6 @@ final class MirrorAccess {
                         .map(next -> new Update(Map.of(), next, true))
                         .toList(),
                 batch);
-    }
-
-    Map<String, String> forget(ControllerCalls.ForgetPermissions call, Batch batch) {
-        if (log.links().isEmpty()) {
-            call.fingerprints().forEach(fingerprint -> batch.add(PermissionNotes.removal(fingerprint)));
-        }
-        return Map.of();
     }
 
     private Stamp stampOf(Permission permission) {

@@ -10,10 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AccessControlEntryFilter;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.controller.TwinlogPermissions;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * What clients may do to the permissions that cross a link: revoke them anywhere, and grant them only under a lease. It
  * reviews the records that each of Kafka's operations plans, whatever request asked for them, and stamps each change.
+ * Kafka plans nothing for an ACL that is already as a client wants it, so those are taken from the command itself.
  */
 final class PermissionGuard {
     private static final Logger LOG = LoggerFactory.getLogger(PermissionGuard.class);
@@ -29,9 +37,17 @@ final class PermissionGuard {
     private final MetadataLog log;
     private final TwinlogPermissions kafka;
     private final PassedLeases leases;
+    private final NarrowedAcls narrowed;
     private final String clusterId;
 
-    PermissionGuard(MetadataLog log, TwinlogPermissions kafka, PassedLeases leases, String clusterId) {
+    /** What a client asked for, in a request that creates or deletes ACLs. */
+    record Command(List<AclBinding> created, List<AclBindingFilter> deleted) {
+        static final Command OTHER = new Command(List.of(), List.of());
+    }
+
+    PermissionGuard(
+            MetadataLog log, TwinlogPermissions kafka, PassedLeases leases, NarrowedAcls narrowed, String clusterId) {
+        this.narrowed = narrowed;
         this.log = log;
         this.kafka = kafka;
         this.leases = leases;
@@ -39,12 +55,12 @@ final class PermissionGuard {
     }
 
     /** Any exception but an {@link ApiException} would make the controller resign. */
-    List<ApiMessageAndVersion> review(List<ApiMessageAndVersion> records) {
+    List<ApiMessageAndVersion> review(Command command, List<ApiMessageAndVersion> records) {
         try {
-            return records.stream().anyMatch(record -> changeIn(record) != null)
-                            && leases.inForce()
-                            && !log.links().isEmpty()
-                    ? stamped(records)
+            // After the last link, the notes of narrowed ACLs must still be kept true.
+            return (!command.equals(Command.OTHER) || records.stream().anyMatch(record -> changeIn(record) != null))
+                            && (leases.inForce() || log.links().isEmpty())
+                    ? stamped(command, records)
                     : records;
         } catch (ApiException e) {
             throw e;
@@ -58,7 +74,7 @@ final class PermissionGuard {
         return AccessCodec.change(record.message(), kafka.acls());
     }
 
-    private List<ApiMessageAndVersion> stamped(List<ApiMessageAndVersion> records) {
+    private List<ApiMessageAndVersion> stamped(Command command, List<ApiMessageAndVersion> records) {
         // One request may both make a login the link's own and give it its other rights.
         Stream<AccessEntry> added =
                 records.stream().map(this::changeIn).filter(Objects::nonNull).map(Permission::entry);
@@ -66,35 +82,95 @@ final class PermissionGuard {
                 AccessCodec.staying(kafka.nodeSettings(), kafka.acls().values());
         added.map(AccessEntry::admittedNode).filter(Objects::nonNull).forEach(staying::add);
         List<Link> links = log.links();
-        List<ApiMessageAndVersion> stamped = new ArrayList<>();
+        Function<Permission, List<Link>> covering = change -> links.stream()
+                .filter(link -> new AccessScope(link.spec(), staying).covers(change.entry()))
+                .toList();
+        long now = System.currentTimeMillis();
+        List<ApiMessageAndVersion> stamped = new ArrayList<>(revocations(command, now));
+        for (Permission change : unrecorded(command, covering)) {
+            stamped.addAll(admit(change, covering.apply(change), now));
+        }
         for (ApiMessageAndVersion record : records) {
             Permission change = changeIn(record);
             if (change != null) {
-                List<Link> covering = links.stream()
-                        .filter(link -> new AccessScope(link.spec(), staying).covers(change.entry()))
-                        .toList();
-                stamped.addAll(admit(change, covering));
+                stamped.addAll(admit(change, covering.apply(change), now));
             }
             stamped.add(record);
         }
         return stamped;
     }
 
+    /**
+     * A repeated denial, which may yet be lifted from afar; a repeated grant that came from the other cluster, and now is
+     * this one's too; and the writer's removal of a denial that only the standby may have.
+     */
+    private List<Permission> unrecorded(Command command, Function<Permission, List<Link>> covering) {
+        Set<StandardAcl> held = command.equals(Command.OTHER)
+                ? Set.of()
+                : Set.copyOf(kafka.acls().values());
+        Stream<Permission> repeated = command.created().stream()
+                .map(StandardAcl::fromAclBinding)
+                .filter(held::contains)
+                .map(acl -> AccessCodec.change(acl, true))
+                .filter(change -> change.restricts() || stampOf(change).imported());
+        Stream<Permission> absent = command.deleted().stream()
+                .filter(filter -> filter.matchesAtMostOne()
+                        && filter.patternFilter().patternType().isSpecific()
+                        && filter.entryFilter().permissionType() == AclPermissionType.DENY)
+                .map(PermissionGuard::onlyMatch)
+                .filter(acl -> !held.contains(acl))
+                .map(acl -> AccessCodec.change(acl, false))
+                .filter(change -> covering.apply(change).stream().anyMatch(leases::holds));
+        return Stream.concat(repeated, absent).distinct().toList();
+    }
+
+    private static StandardAcl onlyMatch(AclBindingFilter filter) {
+        ResourcePatternFilter resource = filter.patternFilter();
+        AccessControlEntryFilter entry = filter.entryFilter();
+        return new StandardAcl(
+                resource.resourceType(),
+                resource.name(),
+                resource.patternType(),
+                entry.principal(),
+                entry.host(),
+                entry.operation(),
+                entry.permissionType());
+    }
+
+    private List<ApiMessageAndVersion> revocations(Command command, long now) {
+        return command.deleted().stream()
+                .filter(filter -> narrowed.inForce()
+                        && !filter.isUnknown()
+                        && filter.entryFilter().permissionType() != AclPermissionType.DENY)
+                .flatMap(filter -> log.links().stream()
+                        .map(link -> Revocation.of(link.spec().peerClusterId(), now, filter)))
+                .distinct()
+                .map(PermissionNotes::note)
+                .toList();
+    }
+
+    private Stamp stampOf(Permission change) {
+        return PermissionNotes.stamp(kafka, change.entry().fingerprint());
+    }
+
     /** Its note. One that has left the links keeps a true one, in case it returns. */
-    private List<ApiMessageAndVersion> admit(Permission change, List<Link> covering) {
-        Stamp before = PermissionNotes.stamp(kafka, change.entry().fingerprint());
+    private List<ApiMessageAndVersion> admit(Permission change, List<Link> covering, long now) {
+        Stamp before = stampOf(change);
         if (covering.isEmpty() && before.equals(Stamp.NONE)) {
+            return List.of();
+        }
+        // What is left of a lifted denial is this cluster's alone.
+        if (before.lifted() && !change.exists() && covering.stream().noneMatch(leases::holds)) {
             return List.of();
         }
         if (!covering.isEmpty() && !change.restricts()) {
             requireLease(change, covering);
         }
-        Stamp after = new Stamp(
-                before.changedAgain(clusterId, System.currentTimeMillis()),
-                // Kafka's authorizer drops the ACL a moment after Twinlog reads this.
-                before.imported() && !change.exists(),
+        Stamp after = before.after(
+                before.changedAgain(clusterId, now),
                 !covering.isEmpty() && (change.restricts() || replacesPassword(change)));
-        return List.of(PermissionNotes.note(change.with(null, after)));
+        // A removed ACL stays narrow, since Kafka's authorizer drops it a moment after Twinlog reads this.
+        return List.of(PermissionNotes.note(change.with(null, change.exists() ? after.reaching(false, 0) : after)));
     }
 
     private boolean replacesPassword(Permission change) {

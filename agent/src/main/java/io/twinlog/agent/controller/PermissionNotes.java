@@ -1,10 +1,15 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.permissions.Departures;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.store.StateCodec;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -12,7 +17,9 @@ import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.controller.TwinlogPermissions;
 import org.apache.kafka.image.ConfigurationImage;
 import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stamps of permissions in the metadata log: one setting each, by fingerprint, so that one change stores one note.
@@ -37,6 +44,9 @@ public final class PermissionNotes {
         Map<String, Permission> byText = new HashMap<>();
         Map<String, Permission> notes = new HashMap<>();
         stored(image).forEach((fingerprint, text) -> {
+            if (Revocation.isKey(fingerprint)) {
+                return;
+            }
             Permission known = decoded.get(text);
             Permission note = known != null ? known : Json.read(text, Permission.class);
             byText.put(text, note);
@@ -47,10 +57,25 @@ public final class PermissionNotes {
     }
 
     /** Every node reads these as it applies its metadata, so the others are not even decoded. */
-    public static Stream<Permission> imported(MetadataImage image) {
-        return stored(image).values().stream()
-                .filter(text -> text.contains("\"imported\":true"))
+    public static Stream<Permission> narrowed(Map<String, String> notes) {
+        return notes.values().stream()
+                .filter(text -> text.contains("\"imported\":true") || text.contains("\"lifted\":true"))
                 .map(text -> Json.read(text, Permission.class));
+    }
+
+    /** Without the notes that have outlived their ACLs. */
+    public static List<Permission> narrowed(Map<String, String> notes, Collection<StandardAcl> acls) {
+        Set<StandardAcl> existing = Set.copyOf(acls);
+        return narrowed(notes)
+                .filter(note -> existing.contains(AccessCodec.acl(note.entry())))
+                .toList();
+    }
+
+    /** @param state the settings that hold the links */
+    public static Departures departures(Map<String, String> state) {
+        return StateCodec.attachment(state, Departures.OWNER, Departures.KEY)
+                .map(json -> Json.read(json, Departures.class))
+                .orElse(Departures.NONE);
     }
 
     static Stamp stamp(TwinlogPermissions controller, String fingerprint) {
@@ -60,13 +85,20 @@ public final class PermissionNotes {
 
     /** Stores a permission's stamp, and never its value. */
     static ApiMessageAndVersion note(Permission permission) {
-        String text = Json.write(permission.with(null, permission.stamp()));
-        if (text.length() > MAX_CHARS) {
+        return stored(
+                permission.entry().fingerprint(),
+                permission.stamp().equals(Stamp.NONE) ? null : Json.write(permission.with(null, permission.stamp())));
+    }
+
+    static ApiMessageAndVersion note(Revocation revocation) {
+        return stored(revocation.key(), Json.write(revocation));
+    }
+
+    private static ApiMessageAndVersion stored(String name, @Nullable String text) {
+        if (text != null && text.length() > MAX_CHARS) {
             throw new PolicyViolationException("The names in a linked permission are too long; use shorter ones.");
         }
-        ConfigRecord record = removal(permission.entry().fingerprint());
-        return new ApiMessageAndVersion(
-                permission.stamp().equals(Stamp.NONE) ? record : record.setValue(text), (short) 0);
+        return new ApiMessageAndVersion(removal(name).setValue(text), (short) 0);
     }
 
     static ConfigRecord removal(String fingerprint) {

@@ -2,15 +2,19 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +50,8 @@ public final class FenceHooks {
         }
     }
 
-    public static boolean inScope(RequestContext client, AclOperation operation, ResourceType type, String name) {
+    public static boolean inScope(
+            AuthorizableRequestContext client, AclOperation operation, ResourceType type, String name) {
         Broker broker = Broker.running();
         return broker == null || broker.service(Scope.class).allows(client, operation, type, name);
     }
@@ -61,5 +66,16 @@ public final class FenceHooks {
             }
         }
         return names;
+    }
+
+    /** By whether each is in scope. */
+    public static <T> Map<Boolean, List<T>> byScope(
+            RequestContext client,
+            AclOperation operation,
+            ResourceType type,
+            List<T> resources,
+            Function<T, String> nameOf) {
+        return resources.stream()
+                .collect(Collectors.partitioningBy(each -> inScope(client, operation, type, nameOf.apply(each))));
     }
 }

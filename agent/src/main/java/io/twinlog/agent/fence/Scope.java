@@ -3,6 +3,7 @@ package io.twinlog.agent.fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
@@ -10,9 +11,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListGroupsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.network.Request;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
 /**
  * Narrows what the ACLs allow, so that each of Kafka's requests refuses in its own way: nobody reads or writes
@@ -25,23 +26,31 @@ final class Scope {
         this.listeners = listeners;
         broker.requests().after(ApiKeys.METADATA, Scope::markInternal);
         broker.requests().after(ApiKeys.LIST_GROUPS, this::listOwnGroups);
+        new ClusterRequests(broker, listeners).register();
     }
 
-    boolean allows(RequestContext client, AclOperation operation, ResourceType type, String name) {
-        if (name == null || (type != ResourceType.TOPIC && type != ResourceType.GROUP)) {
+    boolean allows(AuthorizableRequestContext client, AclOperation operation, ResourceType type, String name) {
+        if (name == null) {
             return true;
         }
-        Link link = listeners.followed(client.listenerName.value());
-        if (type == ResourceType.GROUP) {
-            return link == null || link.spec().coversGroup(name);
-        }
+        Link link = listeners.followed(client.listenerName());
         if (link != null) {
-            return link.spec().coversTopic(name);
+            // Kafka checks no name for a client that may act as a broker.
+            return operation != AclOperation.CLUSTER_ACTION && isIn(link.spec(), type, name);
         }
-        return !Internal.isTwinlogs(name)
+        return type != ResourceType.TOPIC
+                || !Internal.isTwinlogs(name)
                 || (operation != AclOperation.READ
                         && operation != AclOperation.WRITE
                         && operation != AclOperation.DELETE);
+    }
+
+    static boolean isIn(LinkSpec link, ResourceType type, String name) {
+        return switch (type) {
+            case TOPIC -> link.coversTopic(name);
+            case GROUP -> link.coversGroup(name);
+            default -> true;
+        };
     }
 
     /** Kafka lists every group, unfiltered, to whoever may describe the cluster. */

@@ -2,6 +2,7 @@ package io.twinlog.agent.follow;
 
 import io.twinlog.core.link.Link;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,14 +29,42 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.network.Request;
+import org.apache.kafka.server.AuthHelper;
 import org.jspecify.annotations.Nullable;
 
-/** Answers for the other cluster, from the last view of it and under this cluster's copy of the client's ACLs. */
+/** Answers for the other cluster, from the last view of it and under this cluster's copy of the client's ACLs. That copy may be stale, so only the writer refuses a linked name for good. */
 final class Directions {
     private final KafkaApis apis;
+    private final Dismissals dismissals;
 
-    Directions(KafkaApis apis) {
+    Directions(KafkaApis apis, Dismissals dismissals) {
         this.apis = apis;
+        this.dismissals = dismissals;
+    }
+
+    /** Kafka's own test, for a producer without transactions. */
+    boolean issuesProducerId(Request request) {
+        AuthHelper auth = apis.authHelper();
+        return auth.authorize(
+                        request.context(),
+                        AclOperation.IDEMPOTENT_WRITE,
+                        ResourceType.CLUSTER,
+                        Resource.CLUSTER_NAME,
+                        true,
+                        false,
+                        1)
+                || auth.authorizeByResourceType(request.context(), AclOperation.WRITE, ResourceType.TOPIC);
+    }
+
+    /** Makes the refusals of linked topics retriable, and returns whether there were any. */
+    static boolean deferRefusals(Link link, Collection<MetadataResponseTopic> topics) {
+        List<MetadataResponseTopic> refused = topics.stream()
+                .filter(topic -> topic.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code()
+                        && (topic.name() == null || link.spec().coversTopic(topic.name())))
+                .toList();
+        refused.forEach(topic -> topic.setErrorCode(
+                (topic.name() == null ? Errors.UNKNOWN_TOPIC_ID : Errors.LEADER_NOT_AVAILABLE).code()));
+        return !refused.isEmpty();
     }
 
     /** Null if only the writer itself can answer. */
@@ -46,15 +75,20 @@ final class Directions {
         }
         return request.body() instanceof MetadataRequest metadata
                 ? metadata(request, metadata, link, peer)
-                : coordinators(request, request.body(FindCoordinatorRequest.class), peer);
+                : coordinators(request, request.body(FindCoordinatorRequest.class), link, peer);
     }
 
     static String listener(Request request) {
         return request.context().listenerName.value();
     }
 
-    private MetadataResponse metadata(Request request, MetadataRequest asked, Link link, PeerLayout peer) {
+    private @Nullable MetadataResponse metadata(Request request, MetadataRequest asked, Link link, PeerLayout peer) {
         List<MetadataResponseTopic> topics = topics(request, asked, peer);
+        boolean deferred = deferRefusals(link, topics);
+        // With equal node IDs, a client goes on asking over the socket that it has.
+        if (deferred && dismissals.directedAgain(request)) {
+            return null;
+        }
         List<Node> writers = peer.brokers(listener(request));
         MetadataResponse response = MetadataResponse.prepareResponse(
                 asked.version(),
@@ -67,7 +101,7 @@ final class Directions {
         // Only the writer can create a missing topic, and the client goes there if it knows of nowhere else.
         boolean mayCreate = asked.allowAutoTopicCreation()
                 && topics.stream().anyMatch(topic -> topic.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
-        if (!mayCreate) {
+        if (!mayCreate && !deferred) {
             BrokerLists.addSpares(
                     request, response, apis.metadataCache().getAliveBrokerNodes(request.context().listenerName));
         }
@@ -126,7 +160,8 @@ final class Directions {
         return new MetadataResponseTopic().setErrorCode(error.code());
     }
 
-    private @Nullable AbstractResponse coordinators(Request request, FindCoordinatorRequest asked, PeerLayout peer) {
+    private @Nullable AbstractResponse coordinators(
+            Request request, FindCoordinatorRequest asked, Link link, PeerLayout peer) {
         CoordinatorType type = CoordinatorType.forId(asked.data().keyType());
         boolean group = type == CoordinatorType.GROUP;
         String topic = group ? Topic.GROUP_METADATA_TOPIC_NAME : Topic.TRANSACTION_STATE_TOPIC_NAME;
@@ -141,7 +176,10 @@ final class Directions {
             Errors error = node.isPresent() ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE;
             ResourceType resource = group ? ResourceType.GROUP : ResourceType.TRANSACTIONAL_ID;
             if (!apis.authHelper().authorize(request.context(), AclOperation.DESCRIBE, resource, key)) {
-                error = group ? Errors.GROUP_AUTHORIZATION_FAILED : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+                if (!group || link.spec().coversGroup(key)) {
+                    return null;
+                }
+                error = Errors.GROUP_AUTHORIZATION_FAILED;
             }
             Node shown = error == Errors.NONE ? node.orElseThrow() : Node.noNode();
             if (!batched) {

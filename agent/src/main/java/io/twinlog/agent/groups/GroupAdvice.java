@@ -91,11 +91,11 @@ final class GroupAdvice {
     }
 
     static final class Pattern {
-        @Advice.OnMethodEnter
-        static void enter(
-                @Advice.Argument(value = 2, readOnly = false) @Nullable
-                        Map<String, ResolvedRegularExpression> resolved) {
-            resolved = Patterns.narrow(resolved);
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(0) AuthorizableRequestContext member,
+                @Advice.Return(readOnly = false) Map<String, ResolvedRegularExpression> resolved) {
+            resolved = Patterns.narrow(member, resolved);
         }
     }
 

@@ -1,33 +1,34 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.agent.fence.FenceHooks;
 import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.link.Internal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
 import org.apache.kafka.network.Request;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
-/** Keeps Twinlog's topics out of the subscriptions by pattern that take no notice of a topic's being internal. */
+/** Keeps the topics that a listener does not serve, such as Twinlog's, out of subscriptions by pattern. */
 public final class Patterns {
     private Patterns() {}
 
-    /** For the patterns that a coordinator resolves. Null if that failed. */
-    public static @Nullable Map<String, ResolvedRegularExpression> narrow(
-            @Nullable Map<String, ResolvedRegularExpression> resolved) {
-        if (resolved == null) {
-            return null;
-        }
+    /** For the patterns that a coordinator resolves. A member that is given a topic which it cannot read, reads none. */
+    public static Map<String, ResolvedRegularExpression> narrow(
+            AuthorizableRequestContext member, Map<String, ResolvedRegularExpression> resolved) {
         Map<String, ResolvedRegularExpression> narrowed = new HashMap<>();
         resolved.forEach((pattern, found) -> narrowed.put(
                 pattern,
                 new ResolvedRegularExpression(
                         found.topics().stream()
-                                .filter(topic -> !Internal.isTwinlogs(topic))
+                                .filter(topic ->
+                                        FenceHooks.inScope(member, AclOperation.READ, ResourceType.TOPIC, topic))
                                 .collect(Collectors.toSet()),
                         found.version(),
                         found.timestamp())));

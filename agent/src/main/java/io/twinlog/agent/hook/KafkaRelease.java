@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import net.bytebuddy.dynamic.ClassFileLocator;
 import net.bytebuddy.jar.asm.ClassReader;
 import net.bytebuddy.jar.asm.ClassWriter;
@@ -46,6 +47,10 @@ final class KafkaRelease implements ClassFileLocator {
         }
     }
 
+    String methodOf(Hook hook) {
+        return differences.getProperty(hook + ".method", hook.method);
+    }
+
     int argumentsOf(Hook hook) {
         return Integer.parseInt(differences.getProperty(hook + ".arguments", String.valueOf(hook.arguments)));
     }
@@ -60,6 +65,12 @@ final class KafkaRelease implements ClassFileLocator {
     /** False for a class that stands in for what another release lacks. */
     boolean uses(String type) {
         return !type.startsWith("io.twinlog.agent.older.") || type.equals(differences.getProperty("bridge"));
+    }
+
+    /** Whether a class, named with slashes, is advice that this release has other advice for. */
+    boolean replaces(String type) {
+        return Stream.of(Hook.values())
+                .anyMatch(hook -> hook.advice.equals(type.replace('/', '.')) && !hook.advice.equals(adviceOf(hook)));
     }
 
     String adviceOf(Hook hook) {

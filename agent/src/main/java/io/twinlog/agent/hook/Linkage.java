@@ -45,7 +45,7 @@ final class Linkage {
         this.files = files;
     }
 
-    static Linkage with(ClassFileLocator files) {
+    static Linkage with(KafkaRelease files) {
         Linkage linkage = new Linkage(files);
         try (JarFile jar = new JarFile(Path.of(Linkage.class
                         .getProtectionDomain()
@@ -58,7 +58,9 @@ final class Linkage {
                     .filter(entry -> entry.endsWith(".class")
                             && KafkaRelease.isOurs(entry)
                             && !entry.startsWith("io/twinlog/core/"))
-                    .forEach(entry -> linkage.scan(entry.substring(0, entry.length() - ".class".length())));
+                    .map(entry -> entry.substring(0, entry.length() - ".class".length()))
+                    .filter(type -> !files.replaces(type))
+                    .forEach(linkage::scan);
         } catch (IOException | URISyntaxException e) {
             throw new IllegalStateException(e);
         }

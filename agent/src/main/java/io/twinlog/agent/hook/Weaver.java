@@ -123,7 +123,7 @@ public final class Weaver implements ClassFileTransformer {
     /** A new hook has no recorded signature until the records are made again, which a test demands. */
     private ElementMatcher.Junction<MethodDescription> method(Hook hook) {
         HookedMethod recorded = files.recorded(hook);
-        ElementMatcher.Junction<MethodDescription> named = hasMethodName(hook.method)
+        ElementMatcher.Junction<MethodDescription> named = hasMethodName(files.methodOf(hook))
                 .and(takesArguments(files.argumentsOf(hook)))
                 .and(not(isBridge()));
         return recorded == null ? named : named.and(hasDescriptor(recorded.descriptor()));

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -28,6 +29,8 @@ import org.apache.kafka.server.AutoTopicCreationManager;
 import org.apache.kafka.server.quota.ControllerMutationQuota;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
+import scala.Tuple2;
+import scala.collection.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
@@ -82,8 +85,8 @@ public final class Kafka43 {
 
     public static List<?> createTopics(
             AutoTopicCreationManager manager, Set<String> topics, ControllerMutationQuota quota) throws Throwable {
-        return CollectionConverters.asJava((scala.collection.Seq<?>)
-                CREATE.invoke(manager, CollectionConverters.asScala(topics), quota, Option.empty()));
+        return CollectionConverters.asJava(
+                (Seq<?>) CREATE.invoke(manager, CollectionConverters.asScala(topics), quota, Option.empty()));
     }
 
     public static Optional<TransactionMetadata> getTransactionMetadata(TransactionStateManager manager, String id) {
@@ -135,6 +138,32 @@ public final class Kafka43 {
                 @Advice.Argument(2) ResourceType type,
                 @Advice.Return(readOnly = false) scala.collection.immutable.Set<String> allowed) {
             allowed = inScope(client, operation, type, allowed);
+        }
+    }
+
+    public static <T> Tuple2<Seq<T>, Seq<T>> byScope(
+            RequestContext client,
+            AclOperation operation,
+            ResourceType type,
+            Seq<T> resources,
+            scala.Function1<T, String> nameOf) {
+        Map<Boolean, List<T>> scoped =
+                FenceHooks.byScope(client, operation, type, CollectionConverters.asJava(resources), nameOf::apply);
+        return new Tuple2<>(
+                CollectionConverters.asScala(scoped.get(true)).toSeq(),
+                CollectionConverters.asScala(scoped.get(false)).toSeq());
+    }
+
+    /** The advice for a method that returns two of Scala's sequences. */
+    static final class AuthorizeParts {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(0) RequestContext client,
+                @Advice.Argument(1) AclOperation operation,
+                @Advice.Argument(2) ResourceType type,
+                @Advice.Argument(6) scala.Function1<Object, String> nameOf,
+                @Advice.Return(readOnly = false) Tuple2<Seq<Object>, Seq<Object>> parts) {
+            parts = parts._2().isEmpty() ? byScope(client, operation, type, parts._1(), nameOf) : parts;
         }
     }
 

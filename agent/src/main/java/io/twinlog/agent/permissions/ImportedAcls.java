@@ -5,12 +5,17 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.agent.controller.PermissionNotes;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.permissions.Departures;
+import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.Reach;
 import io.twinlog.core.store.StateCodec;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
@@ -20,13 +25,22 @@ import org.apache.kafka.server.authorizer.AuthorizationResult;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a wildcard or prefixed ACL that came from the other cluster to the linked topics and groups, on brokers and
- * controllers alike. Kafka has no ACL that could say so.
+ * Keeps a wildcard or prefixed ACL to its {@link Reach}, on brokers and controllers alike. Kafka has no ACL that could
+ * say so.
  */
 public final class ImportedAcls {
-    private static volatile Limits limits = new Limits(Set.of(), List.of());
+    private static final Limits NONE = new Limits(Map.of(), new Reach(List.of(), Departures.NONE));
+    private static final ThreadLocal<Search> SEARCH = ThreadLocal.withInitial(Search::new);
 
-    private record Limits(Set<StandardAcl> imported, List<LinkSpec> links) {}
+    private static volatile Limits limits = NONE;
+
+    private record Limits(Map<StandardAcl, Permission> narrowed, Reach reach) {}
+
+    /** What Kafka has met while it looks for the ACLs of one name. */
+    private static final class Search {
+        boolean passedOver;
+        boolean counted;
+    }
 
     private ImportedAcls() {}
 
@@ -36,33 +50,58 @@ public final class ImportedAcls {
             if (delta.configsDelta() == null) {
                 return;
             }
-            Set<StandardAcl> imported = delta.configsDelta().changes().containsKey(PermissionNotes.RESOURCE)
-                    ? PermissionNotes.imported(image)
-                            .map(note -> AccessCodec.acl(note.entry()))
-                            .collect(Collectors.toSet())
-                    : limits.imported();
-            List<Link> links = imported.isEmpty()
-                    ? List.of()
-                    : StateCodec.links(image.configs().configMapForResource(LinkView.STATE));
-            limits = new Limits(imported, links.stream().map(Link::spec).toList());
+            Map<StandardAcl, Permission> narrowed =
+                    delta.configsDelta().changes().containsKey(PermissionNotes.RESOURCE)
+                            ? PermissionNotes.narrowed(PermissionNotes.stored(image))
+                                    .collect(Collectors.toMap(note -> AccessCodec.acl(note.entry()), note -> note))
+                            : limits.narrowed();
+            limits = narrowed.isEmpty() ? NONE : new Limits(narrowed, reach(image));
         } catch (RuntimeException | LinkageError e) {
             throw Agent.halt(e);
         }
     }
 
-    /** Whether an ACL that matches an action counts. */
-    public static boolean applies(StandardAcl acl, Action action) {
+    static Reach reach(MetadataImage image) {
+        Map<String, String> state = image.configs().configMapForResource(LinkView.STATE);
+        return new Reach(StateCodec.links(state).stream().map(Link::spec).toList(), PermissionNotes.departures(state));
+    }
+
+    public static void beginSearch() {
+        Search search = SEARCH.get();
+        search.passedOver = false;
+        search.counted = false;
+    }
+
+    /** @param result Kafka's for an ACL whose pattern matches the name; null if it is for another user or operation */
+    public static @Nullable AuthorizationResult narrow(
+            StandardAcl acl, Action action, @Nullable AuthorizationResult result) {
+        Search search = SEARCH.get();
+        if (result == null && search.counted) {
+            return null;
+        }
         Limits now = limits;
-        if (now.links().isEmpty() || !now.imported().contains(acl)) {
-            return true;
-        }
-        for (LinkSpec link : now.links()) {
-            if ((acl.resourceType() == ResourceType.TOPIC ? link.topics() : link.groups())
-                    .matches(action.resourcePattern().name())) {
-                return true;
-            }
-        }
-        return false;
+        Permission note = now.narrowed().get(acl);
+        Reach.Verdict verdict = note == null
+                ? Reach.Verdict.APPLIES
+                : now.reach().of(note, action.resourcePattern().name());
+        search.passedOver |= verdict == Reach.Verdict.ABSENT;
+        search.counted |= verdict != Reach.Verdict.ABSENT;
+        return verdict == Reach.Verdict.APPLIES ? result : null;
+    }
+
+    /** Whether the name has no ACL after all, which allow.everyone.if.no.acl.found asks. */
+    public static boolean foundNone() {
+        Search search = SEARCH.get();
+        return search.passedOver && !search.counted;
+    }
+
+    /** Kafka issues no producer ID to a user with a wide denial. The ID opens nothing, and each write is still judged. */
+    public static boolean hasNarrowedDenial(RequestContext client) {
+        List<String> names = List.of(client.principal().toString(), "User:*");
+        return limits.narrowed().keySet().stream()
+                .anyMatch(acl -> acl.permissionType() == AclPermissionType.DENY
+                        && acl.resourceType() == ResourceType.TOPIC
+                        && names.contains(acl.principal()));
     }
 
     static final class Publish {
@@ -73,13 +112,38 @@ public final class ImportedAcls {
     }
 
     @SuppressWarnings("UnusedVariable")
+    static final class Find {
+        @Advice.OnMethodEnter
+        static void enter() {
+            beginSearch();
+        }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.FieldValue("noAclRule") Object withoutAcls,
+                @Advice.Return(readOnly = false, typing = Assigner.Typing.DYNAMIC) Object rule) {
+            if (foundNone()) {
+                rule = withoutAcls;
+            }
+        }
+    }
+
+    @SuppressWarnings("UnusedVariable")
     static final class Match {
         @Advice.OnMethodExit
         static void exit(
                 @Advice.Argument(0) Action action,
                 @Advice.Argument(3) StandardAcl acl,
                 @Advice.Return(readOnly = false) @Nullable AuthorizationResult result) {
-            result = result == null || applies(acl, action) ? result : null;
+            result = narrow(acl, action, result);
+        }
+    }
+
+    @SuppressWarnings("UnusedVariable")
+    static final class AnyTopic {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Argument(0) RequestContext client, @Advice.Return(readOnly = false) boolean allowed) {
+            allowed = allowed || hasNarrowedDenial(client);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.agent.controller.PermissionNotes;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
 
 /** This cluster's permissions with their stamps, read again only when one has changed. */
@@ -27,8 +29,14 @@ final class Inventory {
      * @param revision changes with the permissions, and with the links' settings and roles
      * @param permissions by fingerprint, linked or not, and those that are gone too
      * @param staying this cluster's super users and brokers
+     * @param nodes those of them that stay for more than having All on the cluster
      */
-    record Snapshot(UUID revision, LinkView view, Map<String, Permission> permissions, Set<String> staying) {}
+    record Snapshot(
+            UUID revision,
+            LinkView view,
+            Map<String, Permission> permissions,
+            Set<String> staying,
+            Set<String> nodes) {}
 
     Inventory(Broker broker) {
         this.broker = broker;
@@ -69,9 +77,14 @@ final class Inventory {
                 .forEach(entry -> permissions.merge(
                         entry.fingerprint(),
                         Permission.of(entry, Stamp.NONE),
-                        (note, found) -> note.with(found.value(), note.stamp())));
-        Set<String> staying = AccessCodec.staying(
-                broker.server().config().originals(), view.image().acls().acls().values());
-        return new Snapshot(UUID.randomUUID(), view, permissions, staying);
+                        (note, found) -> note.stamp().lifted() ? note : note.with(found.value(), note.stamp())));
+        Map<?, ?> settings = broker.server().config().originals();
+        Collection<StandardAcl> acls = view.image().acls().acls().values();
+        return new Snapshot(
+                UUID.randomUUID(),
+                view,
+                permissions,
+                AccessCodec.staying(settings, acls),
+                AccessCodec.nodes(settings, acls));
     }
 }

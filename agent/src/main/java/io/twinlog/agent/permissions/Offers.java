@@ -24,9 +24,11 @@ final class Offers {
      * @param links the caller's links with it
      * @param known the revision that the caller has
      * @param inTheClear whether the answer could be overheard, and so must hold no SCRAM keys
+     * @param committed whether it must hold all that was acknowledged there before the call
      */
     record ReadPermissions(
-            String clusterId, Set<UUID> links, @Nullable UUID known, boolean inTheClear) implements Call<Offer> {}
+            String clusterId, Set<UUID> links, @Nullable UUID known, boolean inTheClear, boolean committed)
+            implements Call<Offer> {}
 
     /**
      * @param whole whether it replaces what the caller has, instead of changing it
@@ -34,6 +36,7 @@ final class Offers {
      * @param dropped what no link covers any more
      * @param writes the links that this cluster writes
      * @param ledger what releases before 0.3.0 copied here; only in a whole offer
+     * @param nodes the staying principals that are surely no application; null before release 0.3.1
      */
     record Offer(
             UUID revision,
@@ -42,7 +45,8 @@ final class Offers {
             Set<String> dropped,
             Set<String> staying,
             Set<String> writes,
-            Set<String> ledger) {}
+            Set<String> ledger,
+            @Nullable Set<String> nodes) {}
 
     private record Sent(UUID revision, boolean inTheClear, Map<String, Permission> permissions) {}
 
@@ -59,7 +63,14 @@ final class Offers {
         if (last == null || !last.revision().equals(call.known()) || last.inTheClear() != call.inTheClear()) {
             Set<String> ledger = LocalAccess.ledger(local.view(), links);
             return new Offer(
-                    local.revision(), true, list(call, links, local), Set.of(), local.staying(), writes, ledger);
+                    local.revision(),
+                    true,
+                    list(call, links, local),
+                    Set.of(),
+                    local.staying(),
+                    writes,
+                    ledger,
+                    local.nodes());
         }
         Map<String, Permission> changed = new HashMap<>();
         Set<String> dropped = Set.of();
@@ -74,15 +85,19 @@ final class Offers {
                     .filter(fingerprint -> !now.containsKey(fingerprint))
                     .collect(Collectors.toSet());
         }
-        return new Offer(local.revision(), false, changed, dropped, local.staying(), writes, Set.of());
+        return new Offer(local.revision(), false, changed, dropped, local.staying(), writes, Set.of(), local.nodes());
     }
 
     private Map<String, Permission> list(ReadPermissions call, List<Link> links, Inventory.Snapshot local) {
         MergePlan scope = new MergePlan(links, local.staying(), Set.of(), Set.of());
+        MergePlan named = new MergePlan(links, local.nodes(), Set.of(), Set.of());
         Map<String, Permission> covered = new HashMap<>();
         local.permissions().forEach((fingerprint, permission) -> {
             if (!scope.covering(permission.entry()).isEmpty()) {
                 covered.put(fingerprint, call.inTheClear() ? permission.withoutSecret() : permission);
+            } else if (!named.covering(permission.entry()).isEmpty()) {
+                // It stays, but the standby must say so if it has none.
+                covered.put(fingerprint, permission.withoutSecret());
             }
         });
         sent.put(call.clusterId(), new Sent(local.revision(), call.inTheClear(), covered));

@@ -3,6 +3,8 @@ package io.twinlog.agent.permissions;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.controller.PermissionNotes;
+import io.twinlog.agent.controller.Revocation;
 import io.twinlog.agent.sync.AccessProblems;
 import io.twinlog.agent.sync.LocalAccess;
 import io.twinlog.core.Refusal;
@@ -16,13 +18,13 @@ import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Update;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.AccessEntry;
-import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -109,10 +111,17 @@ final class PeerPermissions {
     }
 
     private void merge() {
-        Offers.Offer offer = fetch();
+        List<Revocation> revocations = Revocation.in(
+                        PermissionNotes.stored(broker.view().image()))
+                .stream()
+                .filter(revocation -> revocation.peer().equals(clusterId))
+                .limit(UPDATES_PER_CALL)
+                .toList();
+        Offers.Offer offer = fetch(!revocations.isEmpty());
         Inventory.Snapshot local = inventory.current();
         List<Object> inputs = List.of(offer.revision(), local.revision());
         if (!offer.whole()
+                && revocations.isEmpty()
                 && inputs.equals(settled)
                 && (problems.isEmpty() || System.nanoTime() - settledNanos < RETRY_NANOS)) {
             return;
@@ -124,14 +133,22 @@ final class PeerPermissions {
         Set<String> ledger = new HashSet<>(theirLedger);
         ledger.addAll(LocalAccess.ledger(local.view(), links));
         MergePlan plan = new MergePlan(links, staying, offer.writes(), ledger);
-        Map<String, String> refused = apply(plan.between(local.permissions(), theirs));
-        problems = problems(plan, local, refused);
+        List<Update> updates = plan.between(local.permissions(), theirs);
+        Map<String, String> refused = apply(updates);
+        if (!revocations.isEmpty()
+                && updates.stream()
+                        .noneMatch(update -> update.widens() && update.next().kind() == AccessEntry.Kind.ACL)) {
+            controller.apply(new ControllerCalls.MergePermissions(List.of(), revocations));
+        }
+        Set<String> nodes = new HashSet<>(local.nodes());
+        nodes.addAll(Objects.requireNonNullElse(offer.nodes(), offer.staying()));
+        problems = problems(plan, local, refused, nodes);
         settled = inputs;
         settledNanos = System.nanoTime();
         merged = offer.revision();
     }
 
-    private Offers.Offer fetch() {
+    private Offers.Offer fetch(boolean committed) {
         List<LinkSpec> links = Permissions.linksWith(broker.view(), clusterId).stream()
                 .map(Link::spec)
                 .toList();
@@ -143,7 +160,8 @@ final class PeerPermissions {
                 broker.clusterId(),
                 links.stream().map(LinkSpec::id).collect(Collectors.toSet()),
                 received,
-                Agent.settings().inTheClear(via.peerBootstrap()));
+                Agent.settings().inTheClear(via.peerBootstrap()),
+                committed);
         Offers.Offer offer = broker.network().await(Address.peer(via), call, TIMEOUT);
         if (offer.whole()) {
             theirs.clear();
@@ -172,13 +190,15 @@ final class PeerPermissions {
         Map<String, String> refused = new TreeMap<>();
         for (int from = 0; from < updates.size(); from += UPDATES_PER_CALL) {
             List<Update> part = updates.subList(from, Math.min(updates.size(), from + UPDATES_PER_CALL));
-            refused.putAll(
-                    controller.apply(new ControllerCalls.MergePermissions(part)).refused());
+            refused.putAll(controller
+                    .apply(new ControllerCalls.MergePermissions(part, List.of()))
+                    .refused());
         }
         return refused;
     }
 
-    private List<Problem> problems(MergePlan plan, Inventory.Snapshot local, Map<String, String> refused) {
+    private List<Problem> problems(
+            MergePlan plan, Inventory.Snapshot local, Map<String, String> refused, Set<String> nodes) {
         List<Problem> found = new ArrayList<>();
         if (!refused.isEmpty()) {
             found.add(AccessProblems.refused(refused));
@@ -196,15 +216,9 @@ final class PeerPermissions {
                             .map(entry -> local.permissions().get(entry.fingerprint()))
                             .anyMatch(ours -> ours == null || !ours.exists())));
         }
-        List<String> leftovers = plan.onlyOnStandby(local.permissions(), theirs);
-        if (!leftovers.isEmpty()) {
-            found.add(new Problem(
-                    "access-differs",
-                    false,
-                    "Only the standby has " + Names.some(leftovers)
-                            + ", from before the link. A flip would give them to both clusters.",
-                    "Delete them on the standby, or exclude their principals from the link."));
-        }
+        found.addAll(AccessProblems.differences(
+                plan.onlyOnStandby(local.permissions(), theirs),
+                plan.onlyOnWriter(local.permissions(), theirs, nodes)));
         return found;
     }
 }

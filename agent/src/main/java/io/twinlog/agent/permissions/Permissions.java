@@ -32,12 +32,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.image.MetadataDelta;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the ACLs, quotas, credentials and group settings of linked clusters alike. Each cluster's driver merges the
  * other's into its own, whatever their roles, so a revocation crosses from wherever it was made.
  */
 public final class Permissions implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(Permissions.class);
     private static final Duration POLL_PAUSE = Duration.ofMillis(250);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
     private static final int FORGOTTEN_PER_CALL = 5_000;
@@ -47,6 +50,7 @@ public final class Permissions implements Component {
     private final Offers offers = new Offers();
     private final Map<String, PeerPermissions> peers = new ConcurrentHashMap<>();
     private long appliedOffset = -1;
+    private @Nullable UUID forgottenAt;
 
     public Permissions(Broker broker) {
         this.broker = broker;
@@ -84,14 +88,15 @@ public final class Permissions implements Component {
 
     /** Blocks until this broker has all that its controller had committed. */
     UUID committedRevision() {
-        change(new ControllerCalls.MergePermissions(List.of()));
+        change(new ControllerCalls.MergePermissions(List.of(), List.of()));
         return inventory.current().revision();
     }
 
     private Ownership.Owned list(Ownership.ListPermissions call) {
         Inventory.Snapshot local = inventory.current();
         List<Link> links = local.view().links();
-        List<Link> wanted = call.link() == null && !links.isEmpty()
+        List<Permission> narrowed = call.link() == null ? narrowed(local.view()) : List.of();
+        List<Link> wanted = call.link() == null && !(links.isEmpty() && narrowed.isEmpty())
                 ? links
                 : List.of(local.view().chosen(call.link()));
         MergePlan scope = new MergePlan(links, local.staying(), Set.of(), Set.of());
@@ -102,6 +107,10 @@ public final class Permissions implements Component {
                 listed.add(Ownership.of(permission, covering, broker.clusterId()));
             }
         }
+        narrowed.stream()
+                .filter(acl ->
+                        acl.stamp().lifted() || scope.covering(acl.entry()).isEmpty())
+                .forEach(acl -> listed.add(Ownership.ofRemainder(acl, broker.clusterId())));
         listed.sort(Comparator.comparing((Ownership one) -> !one.pending())
                 .thenComparing(Ownership::kind)
                 .thenComparing(one -> one.key().toString()));
@@ -118,6 +127,9 @@ public final class Permissions implements Component {
         if (!keepsStamps()) {
             throw Unsupported.by("node", "stamped permissions", "finish its cluster's upgrade");
         }
+        if (call.committed()) {
+            committedRevision();
+        }
         return offers.answer(call, inventory.current());
     }
 
@@ -129,11 +141,39 @@ public final class Permissions implements Component {
                 .collect(Collectors.toSet());
         peers.keySet().retainAll(others);
         others.forEach(other -> broker.threads().workers().execute(peer(other)::poll));
-        Set<String> notes = PermissionNotes.stored(view.image()).keySet();
-        if (broker.isDriver() && view.links().isEmpty() && !notes.isEmpty()) {
-            change(new ControllerCalls.ForgetPermissions(
-                    notes.stream().limit(FORGOTTEN_PER_CALL).toList()));
+        if (broker.isDriver()
+                && view.links().isEmpty()
+                && !PermissionNotes.stored(view.image()).isEmpty()) {
+            forget(inventory.current());
         }
+    }
+
+    /** Again after each change, since the notes of narrowed ACLs last as long as those do. */
+    private void forget(Inventory.Snapshot local) {
+        if (local.revision().equals(forgottenAt)) {
+            return;
+        }
+        List<String> notes =
+                List.copyOf(PermissionNotes.stored(local.view().image()).keySet());
+        for (int from = 0; from < notes.size(); from += FORGOTTEN_PER_CALL) {
+            change(new ControllerCalls.ForgetPermissions(
+                    notes.subList(from, Math.min(notes.size(), from + FORGOTTEN_PER_CALL))));
+        }
+        forgottenAt = local.revision();
+        List<String> widening = narrowed(local.view()).stream()
+                .filter(ImportedAcls.reach(local.view().image())::wouldWiden)
+                .map(Permission::toString)
+                .toList();
+        if (!widening.isEmpty()) {
+            LOG.warn(
+                    "No node can join without the agent while it keeps {} to the names that were linked; delete each, or add it again to grant it in full",
+                    Names.some(widening));
+        }
+    }
+
+    private static List<Permission> narrowed(LinkView view) {
+        return PermissionNotes.narrowed(
+                PermissionNotes.stored(view.image()), view.image().acls().acls().values());
     }
 
     private PeerPermissions peer(String clusterId) {

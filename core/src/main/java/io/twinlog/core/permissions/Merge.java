@@ -46,14 +46,14 @@ public final class Merge {
             takes = peerKnows || STRONGER.compare(peer, local) > 0;
         }
         if (peer.lacksSecret() && (takes || (!weKnow && local.exists()))) {
-            return local.with(local.value(), new Stamp(ours.changed(), ours.imported(), false));
+            return local.with(local.value(), ours.after(ours.changed(), false));
         }
         if (!takes || Objects.equals(local.value(), peer.value())) {
-            return local.with(
-                    local.value(), new Stamp(ours.joined(theirs), ours.imported(), ours.pending() && !peerKnows));
+            return local.with(local.value(), ours.after(ours.joined(theirs), ours.pending() && !peerKnows));
         }
-        boolean imported = peer.entry().spans() && (peer.exists() || ours.imported());
-        return local.with(peer.value(), new Stamp(ours.joined(theirs), imported, false));
+        // The names that it then applies to are the controller's to settle, in Reach.onArrival.
+        Stamp taken = ours.after(ours.joined(theirs), false);
+        return local.with(peer.value(), peer.entry().spans() && peer.exists() ? taken.reaching(true, 0) : taken);
     }
 
     private static boolean follows(Permission local, Permission peer, Standing standing, boolean ledgered) {

@@ -55,22 +55,39 @@ public final class MergePlan {
         List<Boolean> mirrored = mirrored(ours);
         if (mirrored.isEmpty()) {
             Stamp stamp = ours.stamp();
-            return ours.with(ours.value(), new Stamp(stamp.changed(), stamp.imported(), false));
+            return ours.with(ours.value(), stamp.after(stamp.changed(), false));
         }
         Merge.Standing writing = mirrored.contains(true) ? Merge.Standing.BOTH : Merge.Standing.WRITER;
         return Merge.of(ours, theirs, mirrored.get(0) ? Merge.Standing.STANDBY : writing, ledgered);
     }
 
-    /** The grants and users that the writer has never had, or lost before it was linked. */
-    public List<String> onlyOnStandby(Map<String, Permission> local, Map<String, Permission> peer) {
+    /** What the writer has never had, or lost before it was linked. */
+    public List<Permission> onlyOnStandby(Map<String, Permission> local, Map<String, Permission> peer) {
         return local.entrySet().stream()
                 .filter(ours -> !peer.containsKey(ours.getKey()))
                 .map(Map.Entry::getValue)
-                .filter(ours -> ours.stamp().changed().isEmpty()
-                        && ours.with(null, Stamp.NONE).restricts()
-                        && ours.exists())
+                .filter(ours -> ours.stamp().changed().isEmpty() && ours.exists())
                 .filter(ours -> Set.copyOf(mirrored(ours)).equals(Set.of(true)))
-                .map(Permission::toString)
+                .toList();
+    }
+
+    /**
+     * The writer's users and grants that this cluster lacks, and that do not cross only because their principal has All on
+     * a cluster.
+     *
+     * @param nodes those of the staying principals that are super users, or have ClusterAction by name
+     */
+    public List<Permission> onlyOnWriter(
+            Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
+        MergePlan wider = new MergePlan(links, nodes, peerWrites, ledger);
+        return peer.entrySet().stream()
+                .filter(theirs -> !local.containsKey(theirs.getKey())
+                        || !local.get(theirs.getKey()).exists())
+                .map(Map.Entry::getValue)
+                .filter(theirs ->
+                        theirs.exists() && theirs.with(null, Stamp.NONE).restricts())
+                .filter(theirs -> covering(theirs.entry()).isEmpty()
+                        && wider.mirrored(theirs).contains(true))
                 .toList();
     }
 

@@ -13,9 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param owner the ID of the cluster whose value stands: the writer, or of two writers the one that changed it last
  * @param exists false for one that was removed, which is listed while that is pending
  * @param narrowed whether it applies here to linked names only
+ * @param lifted whether it is a denial that applies here to unlinked names only
  */
 public record Ownership(
-        AccessEntry.Kind kind, List<String> key, String owner, boolean exists, boolean pending, boolean narrowed) {
+        AccessEntry.Kind kind,
+        List<String> key,
+        String owner,
+        boolean exists,
+        boolean pending,
+        boolean narrowed,
+        boolean lifted) {
     /** To the driver. Without a link's name, for all links. */
     public record ListPermissions(@Nullable String link) implements Call<Owned> {}
 
@@ -33,6 +40,24 @@ public record Ownership(
                 .map(Map.Entry::getKey)
                 .orElse(writers.get(0));
         return new Ownership(
-                permission.kind(), permission.key(), owner, permission.exists(), stamp.pending(), stamp.imported());
+                permission.kind(),
+                permission.key(),
+                owner,
+                permission.exists(),
+                stamp.pending(),
+                stamp.imported(),
+                false);
+    }
+
+    /** An ACL that no link carries any more, and that still applies to fewer names than Kafka lists. */
+    public static Ownership ofRemainder(Permission acl, String clusterId) {
+        return new Ownership(
+                acl.kind(),
+                acl.key(),
+                clusterId,
+                true,
+                false,
+                acl.stamp().imported(),
+                acl.stamp().lifted());
     }
 }

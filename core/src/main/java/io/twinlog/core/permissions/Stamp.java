@@ -10,10 +10,33 @@ import java.util.TreeMap;
  *     to choose between two values that were set at once.
  * @param imported whether it is an ACL on many names that came from the other cluster, and so applies to linked ones only
  * @param pending whether its last change was a revocation that the other cluster has not been seen to have
+ * @param since of an imported ACL, the {@linkplain Departures era} in which it came
+ * @param lifted whether it is a denial on many names that the other cluster removed, and so applies to unlinked ones only
+ * @param until the era in which it was lifted
  */
-public record Stamp(Map<String, Long> changed, boolean imported, boolean pending) {
+public record Stamp(
+        Map<String, Long> changed, boolean imported, boolean pending, int since, boolean lifted, int until) {
     /** Of what nobody has changed since the clusters were linked. */
-    public static final Stamp NONE = new Stamp(Map.of(), false, false);
+    public static final Stamp NONE = new Stamp(Map.of(), false, false, 0, false, 0);
+
+    /** With another history, for the same names. */
+    public Stamp after(Map<String, Long> changes, boolean nowPending) {
+        return new Stamp(changes, imported, nowPending, since, lifted, until);
+    }
+
+    /** With the same history, for other names. */
+    public Stamp reaching(boolean nowImported, int nowSince) {
+        return new Stamp(changed, nowImported, pending, nowSince, false, 0);
+    }
+
+    Stamp liftedIn(int era) {
+        return new Stamp(changed, imported, pending, since, true, era);
+    }
+
+    /** Whether its ACL applies to fewer names than Kafka lists. */
+    public boolean narrowed() {
+        return imported || lifted;
+    }
 
     /** The wall clock keeps a cluster that was restored from a backup from repeating a time. */
     public Map<String, Long> changedAgain(String cluster, long wallMillis) {

@@ -45,13 +45,15 @@ public record AccessEntry(Kind kind, List<String> key, String value, boolean imp
         return prefix() != null && List.of("TOPIC", "GROUP").contains(key.get(3));
     }
 
-    /** The principal of an ACL that makes it a broker, or the login of the other cluster's brokers. */
+    /** The principal of an ACL that lets it act as a broker, or as the login of the other cluster's brokers. */
     public @Nullable String admittedNode() {
+        return allowsOnCluster("CLUSTER_ACTION") || allowsOnCluster("ALL") ? key.get(0) : null;
+    }
+
+    public boolean allowsOnCluster(String operation) {
         return kind == Kind.ACL
-                        && key.subList(1, 4).equals(List.of("ALLOW", "CLUSTER_ACTION", "CLUSTER"))
-                        && !key.get(0).equals("User:*")
-                ? key.get(0)
-                : null;
+                && key.subList(1, 4).equals(List.of("ALLOW", operation, "CLUSTER"))
+                && !key.get(0).equals("User:*");
     }
 
     public AccessEntry asImported() {

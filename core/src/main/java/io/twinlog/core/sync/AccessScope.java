@@ -54,7 +54,7 @@ public record AccessScope(LinkSpec link, Set<String> superUsers) {
     }
 
     /** A pattern may name a user with or without its type. */
-    private boolean coversPrincipal(String principal) {
+    public boolean coversPrincipal(String principal) {
         String name = principal.startsWith(USER) ? principal.substring(USER.length()) : principal;
         NameFilter included = new NameFilter(link.principals().include(), List.of());
         NameFilter excluded = new NameFilter(link.principals().exclude(), List.of());
@@ -72,6 +72,12 @@ public record AccessScope(LinkSpec link, Set<String> superUsers) {
     public static boolean reaches(NameFilter filter, String prefix) {
         return filter.include().stream().anyMatch(pattern -> mayMatchSome(pattern, prefix))
                 && filter.exclude().stream().noneMatch(pattern -> matchesAll(pattern, prefix));
+    }
+
+    /** True only if every name that starts with the prefix passes the filter. */
+    public static boolean includes(NameFilter filter, String prefix) {
+        return filter.include().stream().anyMatch(pattern -> matchesAll(pattern, prefix))
+                && filter.exclude().stream().noneMatch(pattern -> mayMatchSome(pattern, prefix));
     }
 
     /** RE2 cannot say whether more input might match, and Java's engine can. */

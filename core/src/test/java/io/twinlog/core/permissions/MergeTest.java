@@ -104,7 +104,7 @@ class MergeTest {
 
     private static Permission changed(Permission before, String value, String cluster, long time) {
         Map<String, Long> changes = before.stamp().changedAgain(cluster, time);
-        return before.with(value, new Stamp(changes, false, true));
+        return before.with(value, Stamp.NONE.after(changes, true));
     }
 
     private static Permission acl(String permission) {
