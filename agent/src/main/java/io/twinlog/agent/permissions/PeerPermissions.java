@@ -138,7 +138,9 @@ final class PeerPermissions {
         if (!revocations.isEmpty()
                 && updates.stream()
                         .noneMatch(update -> update.widens() && update.next().kind() == AccessEntry.Kind.ACL)) {
-            controller.apply(new ControllerCalls.MergePermissions(List.of(), revocations));
+            refused.putAll(controller
+                    .apply(new ControllerCalls.MergePermissions(List.of(), revocations))
+                    .refused());
         }
         Set<String> nodes = new HashSet<>(local.nodes());
         nodes.addAll(Objects.requireNonNullElse(offer.nodes(), offer.staying()));
