@@ -3,7 +3,7 @@
 import threading
 import time
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, TopicPartition
 
 from lib import QUIET, until, write
 
@@ -15,19 +15,29 @@ class Polling(threading.Thread):
         super().__init__(daemon=True)
         self.consumer = Consumer({"bootstrap.servers": servers, "group.id": group, **QUIET, **settings})
         self.seen, self.busy, self.busy_at = [], False, busy_at
+        self.ended, self.idle = set(), threading.Event()
         begin(self.consumer)
         self.start()
+
+    def hold(self):
+        """Makes it busy, and returns once it has stopped polling."""
+        self.idle.clear()
+        self.busy = True
+        self.idle.wait()
 
     def run(self):
         while True:
             if self.busy:
+                self.idle.set()
                 time.sleep(0.05)
                 continue
             message = self.consumer.poll(0.2)
-            if message and message.error() is None:
+            if message is not None and message.error() is None:
                 self.seen.append(message.value().decode())
                 if self.busy_at and self.seen[-1].startswith(self.busy_at):
                     self.busy, self.busy_at = True, None
+            elif message is not None and message.error().code() == KafkaError._PARTITION_EOF:
+                self.ended.add(message.partition())
 
 
 def finish(servers, topic, readers, partition=0):

@@ -28,8 +28,10 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -140,6 +142,13 @@ record Clients(Sandbox sandbox, String bootstrap) {
                     .iterator()
                     .next();
         }
+    }
+
+    static KafkaConnection asLibrdkafka(KafkaConnection connection) {
+        var hello =
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2");
+        connection.exchange(new ApiVersionsRequest(hello, (short) 3), LIMIT);
+        return connection;
     }
 
     /** The committed offset, or -1. */

@@ -44,13 +44,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -147,14 +145,7 @@ class ConsumersIT {
             poll(consumer, 50);
             assertThat(consumer.assignment()).containsExactly(FOREIGN);
         }
-        try (KafkaConnection other = connect(WEST, Node.DIRECT)) {
-            other.exchange(
-                    new ApiVersionsRequest(
-                            new ApiVersionsRequestData()
-                                    .setClientSoftwareName("librdkafka")
-                                    .setClientSoftwareVersion("2"),
-                            (short) 3),
-                    LIMIT);
+        try (KafkaConnection other = Clients.asLibrdkafka(connect(WEST, Node.DIRECT))) {
             assertThat(((MetadataResponse) other.exchange(
                                     MetadataRequest.Builder.allTopics().build(), LIMIT))
                             .data()
@@ -372,14 +363,17 @@ class ConsumersIT {
             for (short version : read.allVersions()) {
                 try (KafkaConnection client = connect(WEST, Node.CLIENTS)) {
                     client.exchange(about("app-assigned").request(read, version, Map.of()), LIMIT);
-                    // Sarama gives every commit the epoch that it read with its offset.
-                    for (int epoch : List.of(-1, oldEpoch)) {
-                        assertThat(commit(client, "app-assigned", latest, 150, epoch))
-                                .as(read + " " + version)
-                                .isEqualTo(Errors.NONE);
-                        assertThat(west.offset("app-assigned", ORDERS)).isEqualTo(150);
-                        commit(client, "app-assigned", latest, 90, -1);
-                    }
+
+                    assertThat(commit(client, "app-assigned", latest, 150, oldEpoch))
+                            .isEqualTo(Errors.NONE);
+                    assertThat(west.offset("app-assigned", ORDERS))
+                            .as("an old epoch")
+                            .isEqualTo(CUT);
+                    assertThat(commit(client, "app-assigned", latest, 150, -1))
+                            .as(read + " " + version)
+                            .isEqualTo(Errors.NONE);
+                    assertThat(west.offset("app-assigned", ORDERS)).isEqualTo(150);
+                    commit(client, "app-assigned", latest, 90, -1);
                 }
             }
         }

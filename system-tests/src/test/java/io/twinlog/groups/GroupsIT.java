@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -28,6 +31,9 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -266,6 +272,27 @@ class GroupsIT {
     }
 
     @Test
+    @Order(9)
+    void librdkafkaHearsOfTheCutOnlyAfterTheTimeForTwoHeartbeats() {
+        var topics = new OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection();
+        topics.add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                .setTopic(LOSSY.topic())
+                .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                        .setLeaderEpoch(epochBeforeFailover))));
+        var check = OffsetsForLeaderEpochRequest.Builder.forConsumer(topics).build();
+        try (KafkaConnection librdkafka = Clients.asLibrdkafka(connectToLeader(LOSSY));
+                KafkaConnection other = connectToLeader(LOSSY)) {
+            long began = System.nanoTime();
+            assertThat(librdkafka.exchange(check, Clients.LIMIT).errorCounts())
+                    .containsOnlyKeys(Errors.REQUEST_TIMED_OUT);
+            assertThat(other.exchange(check, Clients.LIMIT).errorCounts()).containsOnlyKeys(Errors.NONE);
+            soon().until(() ->
+                    librdkafka.exchange(check, Clients.LIMIT).errorCounts().containsKey(Errors.NONE));
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofSeconds(10));
+        }
+    }
+
+    @Test
     @Order(10)
     void staleCommitsAreClampedOrRefusedAlsoByANewCoordinator() {
         for (String group : List.of("late", "late-no-epoch", "late-whole", "late-whole-no-epoch")) {
@@ -281,6 +308,11 @@ class GroupsIT {
         var stale = new OffsetAndMetadata(250, Optional.of(epochBeforeFailover), "");
 
         assertThat(commit(east, "late", stale)).isEqualTo(200);
+        assertThat(east.admin(admin -> admin.listConsumerGroupOffsets("late").partitionsToOffsetAndMetadata())
+                        .get(LOSSY)
+                        .leaderEpoch())
+                .as("an old epoch, which Sarama would repeat in its commits")
+                .isEmpty();
         assertThatThrownBy(() -> commit(east, "late-no-epoch", new OffsetAndMetadata(250)))
                 .isInstanceOf(CommitFailedException.class);
         assertThat(commitInTransaction("late-whole", stale)).isEqualTo(200);
@@ -360,6 +392,12 @@ class GroupsIT {
         });
         Stream.of("new-assigned", "new-member", "new-whole", "new-reset")
                 .forEach(group -> east.awaitOffset(group, LOSSY, 250));
+    }
+
+    private KafkaConnection connectToLeader(TopicPartition partition) {
+        var leader = east.describe(partition).leader();
+        return KafkaConnection.open(
+                Endpoint.parse(leader.host() + ":" + leader.port()), Dialer.of(Map::of), Clients.LIMIT);
     }
 
     private long groupOffsetsAgeMs() {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
@@ -96,16 +97,21 @@ final class BandEnds {
             if (partition.isEmpty()) {
                 continue;
             }
-            EpochEndOffset end = partition
-                    .get()
-                    .lastOffsetForLeaderEpoch(Optional.empty(), EpochBands.firstEpoch(question.band() + 1) - 1, true);
-            if (end.errorCode() == Errors.NONE.code()) {
-                // A log with no epoch history sets no limit.
-                answers.add(new Answer(
-                        question,
-                        new Position(end.endOffset() < 0 ? Long.MAX_VALUE : end.endOffset(), end.leaderEpoch())));
+            Position end = of(partition.get(), question.band());
+            if (end != null) {
+                answers.add(new Answer(question, end));
             }
         }
         return new Found(answers);
+    }
+
+    /** Null unless this broker leads the partition. */
+    static @Nullable Position of(Partition partition, int band) {
+        EpochEndOffset end =
+                partition.lastOffsetForLeaderEpoch(Optional.empty(), EpochBands.firstEpoch(band + 1) - 1, true);
+        // A log with no epoch history sets no limit.
+        return end.errorCode() == Errors.NONE.code()
+                ? new Position(end.endOffset() < 0 ? Long.MAX_VALUE : end.endOffset(), end.leaderEpoch())
+                : null;
     }
 }

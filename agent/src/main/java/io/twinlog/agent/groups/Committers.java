@@ -52,8 +52,7 @@ final class Committers {
     }
 
     boolean isUpToDate(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
-        boolean provenByEpoch = request.byMember() && entry.position().leaderEpoch() >= 0;
-        String reader = request.transactional() && !provenByEpoch ? ANY_CONNECTION : connection;
+        String reader = request.transactional() ? ANY_CONNECTION : connection;
         if (informed.get(Committer.of(link, request.group(), reader)) != null) {
             return true;
         }

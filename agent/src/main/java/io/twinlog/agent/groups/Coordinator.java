@@ -38,6 +38,12 @@ final class Coordinator {
         T run(Shard shard, List<CoordinatorRecord> records);
     }
 
+    interface Finder {
+        /** Null unless this broker coordinates the group. */
+        @Nullable
+        Coordinator of(Link link, String group);
+    }
+
     Coordinator(Broker broker, LinkSpec link, int index) {
         this.broker = broker;
         this.link = link;
@@ -62,8 +68,19 @@ final class Coordinator {
 
     /** Sees what is written, replicated or not. */
     <T> T read(Function<Shard, T> question) {
-        return Futures.await(CoordinatorInternals.runtime(broker)
-                .scheduleReadOperation("twinlog", partition, (loaded, committed) -> question.apply(shard(loaded))));
+        return Futures.await(ask(question));
+    }
+
+    <T> CompletableFuture<T> ask(Function<Shard, T> question) {
+        return CoordinatorInternals.runtime(broker)
+                .scheduleReadOperation("twinlog", partition, (loaded, committed) -> question.apply(shard(loaded)));
+    }
+
+    /** Writes, and so waits for the followers, only if the operation turns out to have records. */
+    <T> CompletableFuture<T> submitIfNeeded(Operation<T> operation) {
+        List<CoordinatorRecord> trial = new ArrayList<>();
+        return ask(shard -> operation.run(shard, trial))
+                .thenCompose(result -> trial.isEmpty() ? CompletableFuture.completedFuture(result) : submit(operation));
     }
 
     private Shard shard(GroupCoordinatorShard loaded) {

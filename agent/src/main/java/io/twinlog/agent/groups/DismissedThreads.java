@@ -51,10 +51,7 @@ final class DismissedThreads {
         if (group instanceof StreamsGroup streams ? streams.hasMember(id) : group != null && !group.isEmpty()) {
             return null;
         }
-        GroupMark mark = shard.mark();
-        GroupMark.Failover failover = mark == null ? null : mark.failover();
-        return failover != null && failover.isRecent(System.currentTimeMillis())
-                ? new Member(failover.generation(), name, id)
-                : null;
+        GroupMark.Failover failover = shard.recentFailover();
+        return failover == null ? null : new Member(failover.generation(), name, id);
     }
 }

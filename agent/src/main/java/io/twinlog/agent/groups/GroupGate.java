@@ -5,9 +5,10 @@ import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
-import io.twinlog.core.link.Cuts;
+import io.twinlog.core.groups.Note;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +36,14 @@ import org.jspecify.annotations.Nullable;
 /** Decides what clients may do with linked groups. It runs inside the coordinator's operations, and throws to refuse. */
 final class GroupGate {
     private final Broker broker;
+    private final Returns returns;
     private final StaleCommits staleCommits;
     private final DismissedThreads dismissedThreads = new DismissedThreads();
 
-    GroupGate(Broker broker) {
+    GroupGate(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
-        staleCommits = new StaleCommits(broker);
+        returns = new Returns(coordinators);
+        staleCommits = new StaleCommits(broker, returns);
         broker.requests().after(ApiKeys.SYNC_GROUP, this::synced);
     }
 
@@ -58,54 +61,70 @@ final class GroupGate {
         return response;
     }
 
-    /** @param expected the kind of group that a running member takes for granted; null if it is not one */
-    void member(GroupCoordinatorShard coordinator, String name, Group.@Nullable GroupType expected) {
-        Shard shard = shard(coordinator, name);
-        if (shard == null) {
-            return;
-        }
-        if (!shard.access().servesMembers()) {
-            throw flipping(shard);
-        }
-        Group group = shard.group(name);
-        if (expected != null && (group == null || group.type() != expected)) {
-            throw notCarriedOver();
-        }
-    }
-
-    void join(GroupCoordinatorShard coordinator, String name) {
-        member(coordinator, name, null);
-        Shard shard = shard(coordinator, name);
+    void classicMember(GroupCoordinatorShard coordinator, String name, String memberId, boolean joins) {
+        Shard shard = servingMembers(coordinator, name, memberId);
         if (shard != null) {
-            Regrouping.joining(shard, name);
+            returns.heardFrom(shard, name, memberId, false);
+            if (joins) {
+                Regrouping.joining(shard, name);
+            }
         }
     }
 
-    void heartbeat(GroupCoordinatorShard coordinator, String name, int memberEpoch, Group.GroupType type) {
-        if (memberEpoch == 0) {
-            join(coordinator, name);
-        } else {
-            member(coordinator, name, type);
-        }
+    void consumerMember(GroupCoordinatorShard coordinator, String name, String memberId, int memberEpoch) {
+        heartbeat(coordinator, name, memberId, memberEpoch, Group.GroupType.CONSUMER);
     }
 
     void streamsMember(GroupCoordinatorShard coordinator, String name, String memberId, int memberEpoch) {
-        Shard shard = shard(coordinator, name);
-        if (shard != null
+        heartbeat(coordinator, name, memberId, memberEpoch, Group.GroupType.STREAMS);
+    }
+
+    private void heartbeat(
+            GroupCoordinatorShard coordinator, String name, String memberId, int memberEpoch, Group.GroupType type) {
+        Shard shard = servingMembers(coordinator, name, memberId);
+        if (shard == null) {
+            return;
+        }
+        if (memberEpoch == 0) {
+            Regrouping.joining(shard, name);
+            return;
+        }
+        returns.heardFrom(shard, name, memberId, true);
+        if (type == Group.GroupType.STREAMS
                 && memberEpoch > 0
                 && shard.access() == GroupAccess.OPEN
                 && dismissedThreads.mayBeLeaving(shard, name, memberId)) {
             throw flipping(shard);
         }
-        heartbeat(coordinator, name, memberEpoch, Group.GroupType.STREAMS);
+        requireType(shard, name, type);
     }
 
-    void shareMember(GroupCoordinatorShard coordinator, String name, boolean joins) {
-        Shard shard = shard(coordinator, name);
+    void shareMember(GroupCoordinatorShard coordinator, String name, String memberId, boolean joins) {
+        Shard shard = servingMembers(coordinator, name, memberId);
         if (shard != null && shard.link().phase().writerSide() && ShareGroups.awaitsOffsets(shard, name)) {
             throw flipping(shard);
         }
-        member(coordinator, name, joins ? null : Group.GroupType.SHARE);
+        if (shard != null && !joins) {
+            requireType(shard, name, Group.GroupType.SHARE);
+        }
+    }
+
+    private @Nullable Shard servingMembers(GroupCoordinatorShard coordinator, String name, String memberId) {
+        Shard shard = shard(coordinator, name);
+        if (shard != null && !shard.access().servesMembers()) {
+            // It was heard, however long it must wait for an answer.
+            shard.sessions().renew(shard.group(name), memberId);
+            throw flipping(shard);
+        }
+        return shard;
+    }
+
+    /** @param expected the kind of group that a running member takes for granted */
+    private static void requireType(Shard shard, String name, Group.GroupType expected) {
+        Group group = shard.group(name);
+        if (group == null || group.type() != expected) {
+            throw notCarriedOver();
+        }
     }
 
     void beforeFetch(GroupCoordinatorShard coordinator, String group) {
@@ -114,9 +133,8 @@ final class GroupGate {
 
     void afterFetch(GroupCoordinatorShard coordinator, OffsetFetchResponseGroup answer) {
         Shard shard = served(coordinator, answer.groupId());
-        Cuts cuts = shard == null ? null : shard.cuts();
-        if (shard != null && cuts != null) {
-            StoredOffsets.clampAnswer(shard, cuts, answer);
+        if (shard != null) {
+            StoredOffsets.clampAnswer(shard, answer);
         }
     }
 
@@ -131,6 +149,7 @@ final class GroupGate {
         }
         if (request.byMember()) {
             dismissedThreads.committing(shard, request.group(), request.memberId());
+            returns.heardFrom(shard, request.group(), request.memberId(), false);
         }
         if (request.byMember() && shard.group(request.group()) == null) {
             throw notCarriedOver();
@@ -145,9 +164,8 @@ final class GroupGate {
             return;
         }
         requireWriter(shard, admission);
-        Cuts cuts = shard.cuts();
-        if (cuts != null) {
-            staleCommits.judge(shard, cuts, ((RequestContext) client).connectionId, request);
+        if (shard.cuts() != null) {
+            staleCommits.judge(shard, ((RequestContext) client).connectionId, request);
         }
     }
 
@@ -155,8 +173,21 @@ final class GroupGate {
         Shard shard = served(coordinator, group);
         if (shard != null && shard.link().phase().writerSide()) {
             requireWriter(shard, admission);
+            forgetIfEmpty(shard, group, admission);
         } else if (shard != null && shard.isCopy(group)) {
             throw mirrored(shard, group);
+        }
+    }
+
+    /** A group that starts over owes nobody a place. */
+    private static void forgetIfEmpty(Shard shard, String name, Admission admission) {
+        Group group = shard.group(name);
+        if (shard.failover() != null && group != null && group.isEmpty()) {
+            List<CoordinatorRecord> records = new ArrayList<>();
+            shard.notes().all().stream()
+                    .filter(note -> note.group().equals(name) && note.kind() != Note.Kind.DISMISSED)
+                    .forEach(note -> shard.notes().delete(note, records));
+            records.forEach(admission::alsoWrite);
         }
     }
 
@@ -179,8 +210,7 @@ final class GroupGate {
 
     /** A group that lost its members in a failover gets the whole retention from then, as one does that empties. */
     private boolean failedOverLately(Shard shard) {
-        GroupMark mark = shard.mark();
-        GroupMark.Failover failover = mark == null ? null : mark.failover();
+        GroupMark.Failover failover = shard.failover();
         return failover != null
                 && System.currentTimeMillis() - failover.wallMillis()
                         < broker.server().config().groupCoordinatorConfig().offsetsRetentionMs();

@@ -19,7 +19,6 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
-import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +28,21 @@ public final class GroupHooks {
     private GroupHooks() {}
 
     public static void member(GroupCoordinatorShard shard, Object request) {
+
         if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
-            gate().heartbeat(shard, heartbeat.groupId(), heartbeat.memberEpoch(), Group.GroupType.CONSUMER);
+            gate().consumerMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
         } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
             gate().streamsMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
         } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
-            gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberEpoch() == 0);
+            gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch() == 0);
         } else if (request instanceof HeartbeatRequestData heartbeat) {
-            gate().member(shard, heartbeat.groupId(), null);
+            gate().classicMember(shard, heartbeat.groupId(), heartbeat.memberId(), false);
         } else if (request instanceof JoinGroupRequestData join) {
-            gate().join(shard, join.groupId());
+            gate().classicMember(shard, join.groupId(), join.memberId(), true);
         } else if (request instanceof SyncGroupRequestData sync) {
-            gate().member(shard, sync.groupId(), null);
+            gate().classicMember(shard, sync.groupId(), sync.memberId(), false);
         } else {
-            gate().member(shard, ((LeaveGroupRequestData) request).groupId(), null);
+            gate().classicMember(shard, ((LeaveGroupRequestData) request).groupId(), "", false);
         }
     }
 

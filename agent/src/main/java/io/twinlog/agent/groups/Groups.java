@@ -35,18 +35,21 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
 
 /** Consumer groups in one broker: a {@link Keeper} for each link and coordinator, and the steps that the driver asks for. */
 public final class Groups implements Component {
     private static final long STEP_WAIT_MILLIS = 3000;
     private static final long SHARE_WAIT_MILLIS = 1000;
     private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
+    private static final Duration RESET_PAUSE = Duration.ofSeconds(1);
     private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
     private static final long RECONCILE_POLL_MILLIS = 10;
 
     private final Broker broker;
     private final GroupGate gate;
     private final ShareGroups shareGroups;
+    private final Resets resets;
     private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
 
     private record Key(UUID link, int index) {}
@@ -55,7 +58,9 @@ public final class Groups implements Component {
         this.broker = broker;
         Objects.requireNonNull(CoordinatorInternals.runtime(broker));
         Sessions.check();
-        gate = new GroupGate(broker);
+        gate = new GroupGate(broker, this::coordinatorOf);
+        resets = new Resets(broker);
+        new Starts(broker, this::coordinatorOf);
         shareGroups = new ShareGroups(broker);
         LostReads.serve(broker);
         broker.requests().after(ApiKeys.METADATA, Patterns::narrowListing);
@@ -93,6 +98,26 @@ public final class Groups implements Component {
                 .repeat("share-groups", SHARE_PAUSE, () -> broker.links().forEach(this::syncShareGroups));
         // For a coordinator that was not loaded when its link was deleted.
         broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
+        broker.threads().repeat("owed-resets", RESET_PAUSE, resets::expire);
+        broker.threads().repeat("outdated-notes", LEFTOVER_PAUSE, this::sweepNotes);
+    }
+
+    /** A coordinator that fails is swept the next time. */
+    private void sweepNotes() {
+        long retentionMs = broker.server().config().groupCoordinatorConfig().offsetsRetentionMs();
+        keepers.values()
+                .forEach(keeper -> keeper.coordinator().submitIfNeeded((shard, records) -> {
+                    shard.notes()
+                            .outdated(retentionMs)
+                            .forEach(note -> shard.notes().delete(note, records));
+                    return Done.DONE;
+                }));
+    }
+
+    private @Nullable Coordinator coordinatorOf(Link link, String group) {
+        Keeper keeper = keepers.get(
+                new Key(link.spec().id(), broker.server().groupCoordinator().partitionFor(group)));
+        return keeper == null ? null : keeper.coordinator();
     }
 
     private synchronized void syncShareGroups(Link link) {

@@ -6,19 +6,27 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.streams.StreamsGroup;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsImage;
+import org.jspecify.annotations.Nullable;
 
-/** Reads what a failover must know of a group's members from their records. Streams groups commit every partition. */
+/** Reads what a failover must know of a group's members, whichever protocol they speak. */
 final class Memberships {
+    private record Member(String id, String clientId, int rebalanceTimeoutMs) {}
+
     private Memberships() {}
 
     static WriterGroup.Members read(List<CoordinatorRecord> membership, TopicsImage topics) {
@@ -47,6 +55,62 @@ final class Memberships {
             }
         }
         return new WriterGroup.Members(assigned, anyStatic);
+    }
+
+    static boolean hasMembers(List<CoordinatorRecord> membership) {
+        return membership.stream()
+                .map(record -> record.value().message())
+                .anyMatch(value -> value instanceof ConsumerGroupMemberMetadataValue
+                        || value instanceof StreamsGroupMemberMetadataValue
+                        || (value instanceof GroupMetadataValue classic
+                                && !classic.members().isEmpty()));
+    }
+
+    static boolean knows(@Nullable Group group, String memberId) {
+        if (group instanceof ClassicGroup classic) {
+            return classic.hasMember(memberId) || classic.isPendingMember(memberId);
+        }
+        return group instanceof ConsumerGroup modern
+                ? modern.hasMember(memberId)
+                : group instanceof StreamsGroup streams && streams.hasMember(memberId);
+    }
+
+    /** The members that have that client ID. */
+    static List<String> idsOf(@Nullable Group group, String clientId) {
+        return members(group)
+                .filter(member -> clientId.equals(member.clientId()))
+                .map(Member::id)
+                .toList();
+    }
+
+    /** How long a member's application may go without polling. */
+    static long pollLimitMs(@Nullable Group group) {
+        return members(group).mapToLong(Member::rebalanceTimeoutMs).reduce(Returns.WINDOW_MS, Math::max);
+    }
+
+    /** Rises with each new assignment. */
+    static int epoch(@Nullable Group group) {
+        if (group instanceof ClassicGroup classic) {
+            return classic.generationId();
+        }
+        return group instanceof ConsumerGroup modern
+                ? modern.groupEpoch()
+                : group instanceof StreamsGroup streams ? streams.groupEpoch() : -1;
+    }
+
+    private static Stream<Member> members(@Nullable Group group) {
+        if (group instanceof ClassicGroup classic) {
+            return classic.allMembers().stream()
+                    .map(one -> new Member(one.memberId(), one.clientId(), one.rebalanceTimeoutMs()));
+        }
+        if (group instanceof ConsumerGroup modern) {
+            return modern.members().values().stream()
+                    .map(one -> new Member(one.memberId(), one.clientId(), one.rebalanceTimeoutMs()));
+        }
+        return group instanceof StreamsGroup streams
+                ? streams.members().values().stream()
+                        .map(one -> new Member(one.memberId(), one.clientId(), one.rebalanceTimeoutMs()))
+                : Stream.empty();
     }
 
     private static void addClassic(byte[] assignment, Set<Slot> assigned) {

@@ -17,8 +17,7 @@ final class Regrouping {
 
     /** Runs just before Kafka lets a member in. */
     static void joining(Shard shard, String name) {
-        GroupMark mark = shard.mark();
-        GroupMark.Failover failover = mark == null ? null : mark.failover();
+        GroupMark.Failover failover = shard.failover();
         if (failover == null || shard.access() != GroupAccess.OPEN) {
             return;
         }

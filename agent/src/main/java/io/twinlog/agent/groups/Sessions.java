@@ -6,6 +6,7 @@ import static io.twinlog.agent.broker.Private.run;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -20,7 +21,9 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.modern.ModernGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
 import org.apache.kafka.coordinator.group.streams.StreamsGroup;
+import org.jspecify.annotations.Nullable;
 
 /** The timers of one coordinator's members. Valid only inside one of its operations. */
 final class Sessions {
@@ -36,12 +39,21 @@ final class Sessions {
     private static final Method CONSUMER_SESSION = method(
             GroupMetadataManager.class, "scheduleConsumerGroupSessionTimeout", String.class, String.class, int.class);
 
+    private static final Method RENEW_CONSUMER = renewal("Consumer");
+    private static final Method RENEW_STREAMS = renewal("Streams");
+    private static final Method RENEW_SHARE = renewal("Share");
+
     private final GroupMetadataManager groups;
     private final CoordinatorTimer<CoordinatorRecord> timer;
 
     Sessions(GroupCoordinatorShard shard) {
         groups = CoordinatorInternals.groups(shard);
         timer = CoordinatorInternals.timer(shard);
+    }
+
+    private static Method renewal(String protocol) {
+        return method(
+                GroupMetadataManager.class, "schedule" + protocol + "GroupSessionTimeout", String.class, String.class);
     }
 
     /** Looks every member up, so that a missing one stops the node at its start. */
@@ -52,6 +64,24 @@ final class Sessions {
     /** Gives each member a whole session from now, as Kafka does when a coordinator has loaded. */
     void start() {
         groups.onLoaded();
+    }
+
+    /** Does to a member's timer what its heartbeat would, and writes nothing. */
+    void renew(@Nullable Group group, String id) {
+        if (group instanceof ClassicGroup classic && classic.hasMember(id)) {
+            ClassicGroupMember member = classic.member(id);
+            run(() -> CLASSIC_SESSION.invoke(groups, classic, member, (long) member.sessionTimeoutMs()));
+        } else if (group instanceof ConsumerGroup consumers && consumers.hasMember(id)) {
+            Optional<Integer> own =
+                    Objects.requireNonNull(consumers.members().get(id)).classicProtocolSessionTimeout();
+            run(() -> own.isPresent()
+                    ? CONSUMER_SESSION.invoke(groups, group.groupId(), id, own.get())
+                    : RENEW_CONSUMER.invoke(groups, group.groupId(), id));
+        } else if (group instanceof StreamsGroup streams && streams.hasMember(id)) {
+            run(() -> RENEW_STREAMS.invoke(groups, group.groupId(), id));
+        } else if (group instanceof ShareGroup share && share.hasMember(id)) {
+            run(() -> RENEW_SHARE.invoke(groups, group.groupId(), id));
+        }
     }
 
     /** For a group that is about to be removed. Kafka would leave its members' timers to fire on their return. */

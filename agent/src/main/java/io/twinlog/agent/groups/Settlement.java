@@ -104,13 +104,16 @@ final class Settlement {
         Map<String, WriterGroup<CoordinatorRecord>> clamped = new HashMap<>();
         groups.forEach((name, group) -> {
             if (shard.covers(name)) {
-                WriterGroup.Cut<CoordinatorRecord> cut =
-                        group.cut(cuts, shard::covers, shard::partition, shard.members(group));
+                WriterGroup.Cut<CoordinatorRecord> cut = group.cut(
+                        cuts, shard::covers, shard::partition, shard.members(group), System.currentTimeMillis());
                 clamped.put(name, cut.kept());
                 all.put(name, cut);
             }
         });
         Copies.replaceAll(shard, clamped, records);
+        if (shard.knowsNotes()) {
+            shard.notes().replace(cuts, groups.get(GroupMark.group(shard.link().spec())), all, records);
+        }
         return all;
     }
 

@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
@@ -65,6 +66,11 @@ final class Shard {
         return cuts(view, link);
     }
 
+    boolean anyLinkFailedOver() {
+        return view.links().stream()
+                .anyMatch(each -> view.cuts(each).filter(Cuts::lossy).isPresent());
+    }
+
     GroupAccess access() {
         return GroupAccess.of(link, cuts() != null, mark());
     }
@@ -72,6 +78,47 @@ final class Shard {
     @Nullable
     GroupMark mark() {
         return GroupMark.of(offset(marks, GroupMark.SLOT));
+    }
+
+    /** The latest failover on either cluster. */
+    GroupMark.@Nullable Failover failover() {
+        GroupMark mark = mark();
+        return mark == null ? null : mark.failover();
+    }
+
+    /** The same, while its members may still be on their way back. */
+    GroupMark.@Nullable Failover recentFailover() {
+        GroupMark.Failover failover = failover();
+        return failover != null && failover.isRecent(System.currentTimeMillis()) ? failover : null;
+    }
+
+    Notes notes() {
+        return new Notes(this);
+    }
+
+    /** An earlier release would not keep them up to date. */
+    boolean knowsNotes() {
+        return view.protocol() >= ProtocolVersion.FOURTH;
+    }
+
+    boolean takesNotes() {
+        return knowsNotes() && access() == GroupAccess.OPEN;
+    }
+
+    /** This coordinator as the link sees it that has the topic; null if none has. */
+    @Nullable
+    Shard ofTopic(String topic) {
+        return of(view.linkOfTopic(topic));
+    }
+
+    /** The same for the link that has the group. */
+    @Nullable
+    Shard ofGroup(String group) {
+        return of(view.linkOfGroup(ShareOffsets.owner(group)));
+    }
+
+    private @Nullable Shard of(@Nullable Link other) {
+        return other == null ? null : other.name().equals(link.name()) ? this : new Shard(shard, view, other);
     }
 
     CoordinatorRecord marking(GroupMark mark) {
@@ -84,7 +131,7 @@ final class Shard {
     }
 
     boolean covers(String group) {
-        return !GroupMark.isReserved(group) && link.spec().coversGroup(ShareOffsets.owner(group));
+        return !GroupMark.isReserved(group) && ofGroup(group) == this;
     }
 
     boolean covers(Slot slot) {
@@ -97,11 +144,11 @@ final class Shard {
         return its != null && its.spec().peerClusterId().equals(link.spec().peerClusterId());
     }
 
-    /** The cuts of the link that has the partition's topic, if this cluster was promoted to write it. */
-    @Nullable
-    Cuts cutsOf(Slot slot) {
-        Link its = view.linkOfTopic(slot.topic());
-        return its == null ? null : cuts(view, its);
+    /** The groups of every link, and of none. */
+    List<String> allNames() {
+        return groups.groupIds().stream()
+                .filter(name -> !GroupMark.isReserved(name))
+                .toList();
     }
 
     List<String> names() {

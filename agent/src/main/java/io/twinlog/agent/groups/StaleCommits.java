@@ -5,14 +5,15 @@ import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.CommitLimit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.Start;
 import io.twinlog.core.groups.Verdict;
+import io.twinlog.core.groups.Verdict.Sender;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
@@ -23,43 +24,41 @@ import org.slf4j.LoggerFactory;
 final class StaleCommits {
     private static final Logger LOG = LoggerFactory.getLogger(StaleCommits.class);
 
+    /** A partition that a failover has cut, by the link of its topic, which need not be the group's. */
+    private record Log(PartitionId partition, Cuts cuts, GroupMark.Failover failover) {
+        static @Nullable Log of(Shard shard, Slot slot) {
+            Shard its = shard.ofTopic(slot.topic());
+            PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
+            Cuts cuts = its == null ? null : its.cuts();
+            GroupMark.Failover failover = its == null ? null : its.failover();
+            return partition == null || cuts == null || failover == null ? null : new Log(partition, cuts, failover);
+        }
+    }
+
     private final BandEnds bandEnds;
     private final Committers committers;
+    private final Returns returns;
 
-    StaleCommits(Broker broker) {
+    StaleCommits(Broker broker, Returns returns) {
+        this.returns = returns;
         bandEnds = new BandEnds(broker);
         committers = new Committers(broker);
     }
 
     /** Throws to refuse the whole request. */
-    void judge(Shard shard, Cuts cuts, String connection, CommitRequest request) {
-        GroupMark.Failover failover = Objects.requireNonNull(shard.mark()).failover();
-        if (failover == null) {
-            return;
+    void judge(Shard shard, String connection, CommitRequest request) {
+        if (Returns.isDismissed(shard, request.group(), request.memberId())) {
+            LOG.info(
+                    "Refused group {} a commit of member {}, which has not fetched its offsets since a failover",
+                    request.group(),
+                    request.memberId());
+            throw stale();
         }
         List<BandEnds.Question> unknown = new ArrayList<>();
-        boolean recent = failover.isRecent(System.currentTimeMillis());
         List<Slot> refused = new ArrayList<>();
         for (CommitRequest.Entry entry : request.entries()) {
-            PartitionId partition = shard.partition(entry.slot(), Commit.NO_TOPIC_ID);
-            if (partition == null || !shard.covers(entry.slot())) {
-                continue;
-            }
-            Commit present = shard.offset(request.group(), entry.slot());
-            long stored = present == null ? -1 : present.offset();
-            Position position = entry.position();
-            boolean upToDate = committers.isUpToDate(shard.link(), connection, request, entry);
-            boolean member = request.byMember() && !committers.isDoubted(shard.link(), connection, request, entry);
-            boolean believed = Verdict.isBelieved(position, stored, member, upToDate, recent);
-            Position end = end(cuts, failover, partition, position.leaderEpoch(), believed, unknown);
-            Verdict verdict =
-                    end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, member, upToDate, recent);
-            if (verdict != Verdict.STORE && position.leaderEpoch() < 0) {
-                committers.doubt(shard.link(), connection, request, entry);
-            }
-            if (end != null && verdict == Verdict.LOWER) {
-                lower(request, entry, end);
-            } else if (verdict == Verdict.REFUSE) {
+            Log log = Log.of(shard, entry.slot());
+            if (log != null && judge(shard, log, connection, request, entry, unknown) == Verdict.REFUSE) {
                 refused.add(entry.slot());
             }
         }
@@ -73,24 +72,72 @@ final class StaleCommits {
                     request.group(),
                     refused,
                     connection);
-            // What a dismissed member is told, and handled in the same way.
-            throw new UnknownMemberIdException("This position may date from before a failover.");
+            throw stale();
         }
     }
 
-    /** Null if there is no limit, or if it is not known yet and was added to {@code unknown}. */
-    private @Nullable Position end(
-            Cuts cuts,
-            GroupMark.Failover failover,
-            PartitionId partition,
-            int epoch,
-            boolean believed,
+    /** What a dismissed member is told, and handled in the same way. */
+    private static UnknownMemberIdException stale() {
+        return new UnknownMemberIdException("This position may date from before a failover.");
+    }
+
+    private Verdict judge(
+            Shard shard,
+            Log log,
+            String connection,
+            CommitRequest request,
+            CommitRequest.Entry entry,
             List<BandEnds.Question> unknown) {
-        int band = epoch >= 0 ? EpochBands.bandOf(epoch) : failover.generation() - 1;
-        if (band >= failover.generation()) {
+        Commit present = StoredOffsets.served(shard, request.group(), entry.slot());
+        Start start = present == null && request.byMember() ? shard.notes().start(request.group(), entry.slot()) : null;
+        boolean kept = start != null && start.state() == Start.State.KEPT;
+        if (start != null && kept) {
+            Position cut = end(log, -1, unknown);
+            if (cut != null && start.mayCountLostWork(entry.position().offset(), cut.offset())) {
+                returns.dismissKept(shard, request.group());
+                throw stale();
+            }
+        }
+        Sender sender = Sender.STRANGER;
+        if (committers.isUpToDate(shard.link(), connection, request, entry)) {
+            sender = Sender.UP_TO_DATE;
+        } else if (request.byMember() && !committers.isDoubted(shard.link(), connection, request, entry)) {
+            // An earlier release's failover left no note of whom it kept.
+            sender = kept || (present == null && shard.recentFailover() != null)
+                    ? Sender.KEPT_MEMBER
+                    : Sender.UP_TO_DATE;
+        }
+        long stored = present == null ? -1 : present.offset();
+        Position position = entry.position();
+        Position end = Verdict.isBelieved(position, stored, sender) ? null : end(log, position.leaderEpoch(), unknown);
+        if (end != null && present != null && isEcho(position, present.position(), end)) {
+            position = new Position(position.offset(), -1);
+            end = end(log, -1, unknown);
+        }
+        Verdict verdict = end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, sender);
+        if (verdict != Verdict.STORE && position.leaderEpoch() < 0) {
+            committers.doubt(shard.link(), connection, request, entry);
+        }
+        if (end != null && verdict == Verdict.LOWER) {
+            lower(request, entry, present != null && stored > end.offset() ? present.position() : end);
+        }
+        return verdict;
+    }
+
+    /** Sarama gives every commit the epoch that it once fetched, which then says nothing of where it has read. */
+    private static boolean isEcho(Position committed, Position stored, Position end) {
+        return committed.leaderEpoch() >= 0
+                && committed.leaderEpoch() == stored.leaderEpoch()
+                && stored.offset() > end.offset();
+    }
+
+    /** Null if there is no limit, or if it is not known yet and was added to {@code unknown}. */
+    private @Nullable Position end(Log log, int epoch, List<BandEnds.Question> unknown) {
+        int band = epoch >= 0 ? EpochBands.bandOf(epoch) : log.failover().generation() - 1;
+        if (band >= log.failover().generation()) {
             return null;
         }
-        CommitLimit limit = CommitLimit.of(cuts, partition, band);
+        CommitLimit limit = CommitLimit.of(log.cuts(), log.partition(), band);
         if (limit instanceof CommitLimit.Pending) {
             throw new CoordinatorLoadInProgressException("A partition has not been cut yet.");
         }
@@ -98,10 +145,10 @@ final class StaleCommits {
             return at.end();
         }
         // Without an epoch there is nothing to ask about a partition that is newer than the last flip.
-        if (believed || (epoch < 0 && cuts.positions().get(partition) == null)) {
+        if (epoch < 0 && log.cuts().positions().get(log.partition()) == null) {
             return null;
         }
-        var question = new BandEnds.Question(partition, band, cuts.generation());
+        var question = new BandEnds.Question(log.partition(), band, log.cuts().generation());
         Position end = bandEnds.get(question);
         if (end == null) {
             unknown.add(question);

@@ -3,8 +3,11 @@ package io.twinlog.agent.groups;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.CommitLimit;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
@@ -15,55 +18,70 @@ import java.util.Set;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.jspecify.annotations.Nullable;
 
-/** Holds the offsets that a promoted coordinator already has to the cuts, some of which may be made only later. */
+/** Holds every offset on a log to that log's cut, whichever link its group is in. Some cuts are made only later. */
 final class StoredOffsets {
     private StoredOffsets() {}
 
     /**
      * Returns the groups that had read lost records.
      *
-     * @param allAreOld whether no client has committed in this generation yet
+     * @param settling whether no client has committed in this generation of the shard's link yet
      */
-    static Set<String> clampAll(Shard shard, Cuts cuts, boolean allAreOld, List<CoordinatorRecord> records) {
+    static Set<String> clampAll(Shard shard, Cuts cuts, boolean settling, List<CoordinatorRecord> records) {
         Set<String> rewound = new HashSet<>();
-        for (String group : cuts.lossy() ? shard.names() : List.<String>of()) {
-            for (Slot slot : shard.slots(group)) {
-                Commit commit = shard.offset(group, slot);
-                if (commit != null
-                        && limit(shard, cuts, allAreOld, group, slot) instanceof CommitLimit.At at
+        for (String group : cuts.lossy() || shard.anyLinkFailedOver() ? shard.allNames() : List.<String>of()) {
+            shard.offsets(group).forEach((slot, commit) -> {
+                if (limit(shard, settling ? cuts : null, group, slot, commit) instanceof CommitLimit.At at
                         && commit.offset() > at.end().offset()) {
                     records.add(GroupRecords.offset(group, slot, commit.loweredTo(at.end())));
                     rewound.add(ShareOffsets.owner(group));
                 }
-            }
+            });
         }
         return rewound;
     }
 
     /** A group's offsets as they will be once {@link #clampAll} has run. Fails while one of them awaits its cut. */
     static Map<Slot, Commit> clamped(Shard shard, String group) {
-        Cuts cuts = shard.cuts();
         Map<Slot, Commit> offsets = shard.offsets(group);
         offsets.replaceAll((slot, commit) -> {
-            CommitLimit limit = cuts == null ? new CommitLimit.None() : limit(shard, cuts, false, group, slot);
+            CommitLimit limit = limit(shard, null, group, slot, commit);
             if (limit instanceof CommitLimit.Pending) {
                 throw new NoAnswer(slot + " has not been cut yet");
             }
-            return limit instanceof CommitLimit.At at
-                            && commit.offset() > at.end().offset()
-                    ? commit.loweredTo(at.end())
-                    : commit;
+            return within(limit, commit);
         });
         return offsets;
     }
 
+    /** One of those; null if there is none, or while it awaits its cut. */
+    static @Nullable Commit served(Shard shard, String group, Slot slot) {
+        Commit commit = shard.offset(group, slot);
+        if (commit == null) {
+            return null;
+        }
+        CommitLimit limit = limit(shard, null, group, slot, commit);
+        return limit instanceof CommitLimit.Pending ? null : within(limit, commit);
+    }
+
+    private static Commit within(CommitLimit limit, Commit commit) {
+        return limit instanceof CommitLimit.At at && commit.offset() > at.end().offset()
+                ? commit.loweredTo(at.end())
+                : commit;
+    }
+
     /** A late cut opens its partition before {@link #clampAll} has run, so answers are clamped too. */
-    static void clampAnswer(Shard shard, Cuts cuts, OffsetFetchResponseGroup answer) {
+    static void clampAnswer(Shard shard, OffsetFetchResponseGroup answer) {
         for (var topic : answer.topics()) {
+            Shard its = shard.ofTopic(topic.name());
+            GroupMark.Failover failover = its == null ? null : its.failover();
             for (var partition : topic.partitions()) {
+                Slot slot = new Slot(topic.name(), partition.partitionIndex());
+                Commit commit = shard.offset(answer.groupId(), slot);
                 CommitLimit limit =
-                        limit(shard, cuts, false, answer.groupId(), new Slot(topic.name(), partition.partitionIndex()));
+                        commit == null ? new CommitLimit.None() : limit(shard, null, answer.groupId(), slot, commit);
                 if (limit instanceof CommitLimit.Pending) {
                     partition
                             .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code())
@@ -73,28 +91,36 @@ final class StoredOffsets {
                         && partition.committedOffset() > at.end().offset()) {
                     partition
                             .setCommittedOffset(at.end().offset())
-                            .setCommittedLeaderEpoch(at.end().leaderEpoch())
+                            .setCommittedLeaderEpoch(-1)
                             .setMetadata("");
+                }
+                // A client that repeated it in its commits would look stale.
+                if (failover != null && EpochBands.bandOf(partition.committedLeaderEpoch()) < failover.generation()) {
+                    partition.setCommittedLeaderEpoch(-1);
                 }
             }
         }
     }
 
-    private static CommitLimit limit(Shard shard, Cuts cuts, boolean old, String group, Slot slot) {
-        Commit commit = shard.offset(group, slot);
-        PartitionId partition = commit == null ? null : shard.partition(slot, commit.topicId());
-        if (commit == null || partition == null || !cuts.lossy() || !(old || shard.precedesMark(group, slot))) {
+    /** @param settling the cuts of the shard's link while its mark has yet to be written */
+    private static CommitLimit limit(Shard shard, @Nullable Cuts settling, String group, Slot slot, Commit commit) {
+        Shard topics = shard.ofTopic(slot.topic());
+        Cuts cuts = topics == null ? null : topics == shard && settling != null ? settling : topics.cuts();
+        PartitionId partition = cuts == null || !cuts.lossy() ? null : shard.partition(slot, commit.topicId());
+        if (topics == null || cuts == null || partition == null) {
             return new CommitLimit.None();
         }
-        if (shard.covers(slot)) {
-            return CommitLimit.of(cuts, partition, cuts.generation() - 1);
+        boolean old = topics.access() == GroupAccess.CLOSED || topics.precedesMark(group, slot);
+        Shard groups = shard.ofGroup(group);
+        if (!old && groups != null && !groups.covers(slot)) {
+            // It may have come with the later failover of its own link, from a log that had yet to be truncated.
+            boolean crossed = (groups == shard && settling != null)
+                    || (groups.cuts() != null && groups.precedesMark(group, slot));
+            old = crossed
+                    && (commit.hasEpoch()
+                            ? EpochBands.bandOf(commit.position().leaderEpoch()) < cuts.generation()
+                            : topics.link().state().arming() != Arming.ARMED);
         }
-        // Another link's topic, which the same disaster may have cut too.
-        Cuts theirs = shard.cutsOf(slot);
-        return theirs == null
-                        || !theirs.lossy()
-                        || EpochBands.bandOf(Math.max(0, commit.position().leaderEpoch())) >= theirs.generation()
-                ? new CommitLimit.None()
-                : CommitLimit.of(theirs, partition, theirs.generation() - 1);
+        return old ? CommitLimit.of(cuts, partition, cuts.generation() - 1) : new CommitLimit.None();
     }
 }

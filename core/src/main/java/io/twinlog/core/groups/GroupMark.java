@@ -37,7 +37,7 @@ public record GroupMark(
     /** @param generation the one that it began */
     public record Failover(int generation, long wallMillis) {
         /** Kafka's default {@code max.poll.interval.ms}: a consumer that is busy comes back within it. */
-        private static final Duration RECENT = Duration.ofMinutes(5);
+        public static final Duration RECENT = Duration.ofMinutes(5);
 
         public boolean isRecent(long nowMillis) {
             return nowMillis - wallMillis < RECENT.toMillis();

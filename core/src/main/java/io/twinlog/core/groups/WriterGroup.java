@@ -43,7 +43,7 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
      * Clamps the offsets on the link's own topics. One on a partition that never arrived is dropped, or it would skip
      * records if that partition were made again. One on a pending partition waits for its cut.
      */
-    public Cut<R> cut(Cuts cuts, Predicate<Slot> own, Partitions partitions, Members members) {
+    public Cut<R> cut(Cuts cuts, Predicate<Slot> own, Partitions partitions, Members members, long nowMs) {
         Map<Slot, Commit> kept = new HashMap<>();
         boolean readLost = false;
         for (Map.Entry<Slot, Commit> entry : offsets.entrySet()) {
@@ -62,22 +62,21 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
                 readLost |= beyond;
             }
         }
-        if (cuts.lossy() && !offsets.isEmpty()) {
-            startEmptyPartitions(cuts, partitions, members, kept);
-        }
         boolean keepsMembers = !cuts.lossy() || (hasNowhereToResume() && !members.anyStatic());
+        if (!keepsMembers) {
+            startEmptyPartitions(cuts, partitions, members, kept, nowMs);
+        }
         return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost, keepsMembers);
     }
 
     /** Whatever its {@code auto.offset.reset}, a member stood at 0 there. With no offset it would skip to the end. */
-    private void startEmptyPartitions(Cuts cuts, Partitions partitions, Members members, Map<Slot, Commit> kept) {
-        long latestMs =
-                offsets.values().stream().mapToLong(Commit::timestampMs).max().orElseThrow();
+    private void startEmptyPartitions(
+            Cuts cuts, Partitions partitions, Members members, Map<Slot, Commit> kept, long nowMs) {
         for (Slot slot : members.assigned()) {
             PartitionId partition = partitions.find(slot, Commit.NO_TOPIC_ID);
             Position end = partition == null ? null : cuts.positions().get(partition);
             if (partition != null && end != null && end.offset() == 0) {
-                kept.putIfAbsent(slot, new Commit(new Position(0, -1), "", latestMs, -1, partition.topic()));
+                kept.putIfAbsent(slot, new Commit(new Position(0, -1), "", nowMs, -1, partition.topic()));
             }
         }
     }

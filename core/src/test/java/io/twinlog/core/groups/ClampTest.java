@@ -33,7 +33,8 @@ class ClampTest {
                 CUTS,
                 slot -> slot.topic().equals("linked"),
                 (slot, id) -> new PartitionId(TOPIC, slot.partition()),
-                NOBODY);
+                NOBODY,
+                0);
     }
 
     @Test
@@ -115,6 +116,11 @@ class ClampTest {
         assertThat(kept.offsets())
                 .doesNotContainKey(written)
                 .hasEntrySatisfying(empty, start -> assertThat(start.offset()).isZero());
+        assertThat(cut(cuts, false, new WriterGroup.Members(Set.of(empty, written), true))
+                        .kept()
+                        .offsets())
+                .as("a static member's, without any commit")
+                .containsOnlyKeys(empty);
     }
 
     private static WriterGroup.Cut<String> cut(
@@ -122,7 +128,7 @@ class ClampTest {
         Map<Slot, Commit> offsets = new HashMap<>();
         List.of(commits).forEach(commit -> offsets.put(new Slot("linked", offsets.size()), commit));
         return new WriterGroup<>(offsets, transactional, List.of("member"))
-                .cut(cuts, slot -> true, (slot, id) -> new PartitionId(TOPIC, slot.partition()), members);
+                .cut(cuts, slot -> true, (slot, id) -> new PartitionId(TOPIC, slot.partition()), members, 0);
     }
 
     @Test

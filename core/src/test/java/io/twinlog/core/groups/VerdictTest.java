@@ -2,6 +2,7 @@ package io.twinlog.core.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.groups.Verdict.Sender;
 import io.twinlog.core.link.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,34 +13,36 @@ class VerdictTest {
     private static final Position NO_EPOCH = new Position(1000, -1);
 
     @Test
-    void aStrangerIsLoweredIfItsEpochShowsThatItIsStaleAndRefusedIfNothingDoes() {
-        assertThat(Verdict.of(OLD_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.LOWER);
-        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false, true)).isEqualTo(Verdict.REFUSE);
-        assertThat(Verdict.of(new Position(CUT, -1), CUT, 5, false, false, true))
-                .isEqualTo(Verdict.STORE);
-    }
-
-    @Test
-    void aMemberAConnectionThatIsUpToDateAndAGroupThatHasPassedTheCutAreBelievedWhateverTheirEpoch() {
-        for (Position committed : List.of(OLD_EPOCH, NO_EPOCH)) {
-            assertThat(Verdict.of(committed, CUT, CUT, true, false, true)).isEqualTo(Verdict.STORE);
-            assertThat(Verdict.of(committed, CUT, CUT, false, true, true)).isEqualTo(Verdict.STORE);
-            assertThat(Verdict.of(committed, CUT, CUT + 1, false, false, true)).isEqualTo(Verdict.STORE);
+    void anOldEpochPastTheCutIsNeverBelieved() {
+        for (Sender sender : Sender.values()) {
+            for (long stored : List.of(-1L, CUT, CUT + 1)) {
+                assertThat(Verdict.of(OLD_EPOCH, CUT, stored, sender))
+                        .as("%s over %d", sender, stored)
+                        .isEqualTo(Verdict.LOWER);
+            }
         }
     }
 
     @Test
-    void aFirstCommitWithAnOldEpochIsLoweredHoweverLate() {
-        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, true, false, true)).isEqualTo(Verdict.LOWER);
-        assertThat(Verdict.of(OLD_EPOCH, CUT, -1, true, false, false)).isEqualTo(Verdict.LOWER);
+    void aStrangersCommitWithoutAnEpochIsRefusedWhetherOrNotItsGroupHasAnOffset() {
+        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, Sender.STRANGER)).isEqualTo(Verdict.REFUSE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, Sender.STRANGER)).isEqualTo(Verdict.REFUSE);
     }
 
     @Test
-    void aFirstCommitWithoutAnEpochIsDoubtedUntilItsSenderIsUpToDateOrTheFailoverIsLongPast() {
-        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, false, true)).isEqualTo(Verdict.REFUSE);
-        assertThat(Verdict.of(NO_EPOCH, CUT, -1, true, false, true)).isEqualTo(Verdict.LOWER);
-        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, true, true)).isEqualTo(Verdict.STORE);
-        assertThat(Verdict.of(NO_EPOCH, CUT, -1, false, false, false)).isEqualTo(Verdict.STORE);
-        assertThat(Verdict.of(NO_EPOCH, CUT, CUT, false, false, false)).isEqualTo(Verdict.REFUSE);
+    void oneIsStoredIfItsSenderIsUpToDateOrItsGroupHasPassedTheCut() {
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, Sender.UP_TO_DATE)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(NO_EPOCH, CUT, CUT + 1, Sender.STRANGER)).isEqualTo(Verdict.STORE);
+    }
+
+    @Test
+    void aKeptMembersFirstCommitGivesItsGroupTheCut() {
+        assertThat(Verdict.of(NO_EPOCH, CUT, -1, Sender.KEPT_MEMBER)).isEqualTo(Verdict.LOWER);
+    }
+
+    @Test
+    void aCommitThatPassesNeitherTheCutNorTheGroupsOffsetIsNotInDoubt() {
+        assertThat(Verdict.of(new Position(CUT, -1), CUT, 5, Sender.STRANGER)).isEqualTo(Verdict.STORE);
+        assertThat(Verdict.of(OLD_EPOCH, CUT, 1000, Sender.STRANGER)).isEqualTo(Verdict.STORE);
     }
 }

@@ -1,0 +1,145 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.Start;
+import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.jspecify.annotations.Nullable;
+
+/** One link's {@link Note}s in one coordinator. Valid only inside one of its operations. */
+final class Notes {
+    private final Shard shard;
+    private final String holder;
+
+    Notes(Shard shard) {
+        this.shard = shard;
+        holder = GroupMark.group(shard.link().spec());
+    }
+
+    @Nullable
+    Commit get(Note note) {
+        return shard.offset(holder, note.stored());
+    }
+
+    /** Null also if it was noted for an earlier topic of that name. */
+    @Nullable
+    Start start(String group, Slot slot) {
+        Commit stored = get(Note.start(group, slot));
+        return stored == null || shard.partition(slot, stored.topicId()) == null ? null : Start.of(stored);
+    }
+
+    boolean isYoungerThan(Note note, long millis) {
+        Commit stored = get(note);
+        return stored != null && System.currentTimeMillis() - stored.timestampMs() < millis;
+    }
+
+    void put(Note note, Commit value, List<CoordinatorRecord> records) {
+        if (note.fits()) {
+            records.add(GroupRecords.offset(holder, note.stored(), value));
+        }
+    }
+
+    /** For a note that says only when it was made. */
+    void put(Note note, List<CoordinatorRecord> records) {
+        put(note, new Commit(new Position(0, -1), "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID), records);
+    }
+
+    void delete(Note note, List<CoordinatorRecord> records) {
+        if (get(note) != null) {
+            records.add(GroupRecords.deletion(holder, note.stored()));
+        }
+    }
+
+    List<Note> all() {
+        return shard.slots(holder).stream()
+                .map(Note::of)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** At a promotion, puts the old writer's in place of this cluster's own. */
+    void replace(
+            Cuts cuts,
+            @Nullable WriterGroup<CoordinatorRecord> writers,
+            Map<String, WriterGroup.Cut<CoordinatorRecord>> groups,
+            List<CoordinatorRecord> records) {
+        Map<Note, Commit> notes = new HashMap<>();
+        (writers == null ? Map.<Slot, Commit>of() : writers.offsets()).forEach((stored, value) -> {
+            Note note = Note.of(stored);
+            if (note != null) {
+                notes.put(note, value);
+            }
+        });
+        if (cuts.lossy()) {
+            groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
+            notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
+                    ? failedOver(cuts, note, Start.of(value), groups.get(note.group()))
+                            .toCommit()
+                    : value);
+        }
+        all().forEach(note -> delete(note, records));
+        notes.forEach((note, value) -> put(note, value, records));
+    }
+
+    /** An earlier release noted none, and neither does this one while a leader is silent. */
+    private void addMissingStarts(
+            Cuts cuts, String name, WriterGroup<CoordinatorRecord> group, Map<Note, Commit> notes) {
+        for (Slot slot : shard.members(group).assigned()) {
+            PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
+            if (partition != null && shard.covers(slot) && !group.offsets().containsKey(slot)) {
+                Start start = Start.unknown(cuts.generation(), partition.topic(), System.currentTimeMillis());
+                notes.putIfAbsent(Note.start(name, slot), start.toCommit());
+            }
+        }
+    }
+
+    private static Start failedOver(
+            Cuts cuts, Note note, Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
+        if (group == null || !Memberships.hasMembers(group.kept().membership())) {
+            return start;
+        }
+        Position cut = cuts.positions()
+                .get(new PartitionId(start.topicId(), note.subject().partition()));
+        return start.atMost(cut == null ? Long.MAX_VALUE : cut.offset())
+                .become(group.keepsMembers() ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
+    }
+
+    /** @param retentionMs how long a dismissed member's place is kept, as its offset would be */
+    List<Note> outdated(long retentionMs) {
+        return shard.access() == GroupAccess.OPEN
+                ? all().stream().filter(note -> !isNeeded(note, retentionMs)).toList()
+                : List.of();
+    }
+
+    private boolean isNeeded(Note note, long retentionMs) {
+        Group group = shard.group(note.group());
+        if (note.kind() != Note.Kind.START) {
+            return isYoungerThan(
+                    note, note.kind() == Note.Kind.DISMISSED ? Memberships.pollLimitMs(group) : Returns.WINDOW_MS);
+        }
+        Start start = start(note.group(), note.subject());
+        if (start == null || shard.offset(note.group(), note.subject()) != null) {
+            return false;
+        }
+        return (group != null && !group.isEmpty())
+                || switch (start.state()) {
+                    case HELD ->
+                        shard.recentFailover() != null
+                                && start.generation() < shard.link().generation();
+                    case KEPT, RESUMED -> isYoungerThan(note, Returns.WINDOW_MS);
+                    case OWED -> isYoungerThan(note, retentionMs);
+                };
+    }
+}

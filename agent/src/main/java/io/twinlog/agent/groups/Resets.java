@@ -1,0 +1,152 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.groups.OwedResets;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** The partition leader's side of {@link Starts}: says where logs end, and answers the {@link OwedResets}. */
+final class Resets {
+    /** To the leader of each partition. The answer leaves out those that it does not lead. */
+    record FindStableEnds(List<PartitionId> partitions) implements Call<Ends> {}
+
+    record Ends(List<End> ends) {}
+
+    record End(PartitionId partition, long offset) {}
+
+    /** To each replica, since any may lead by the time that the member asks.  */
+    record ExpectResets(String principal, String clientId, String assignment, List<Debt> debts) implements Call<Done> {}
+
+    record Debt(PartitionId partition, OwedResets.Place place) {}
+
+    private final Broker broker;
+    private final OwedResets owed = new OwedResets();
+
+    Resets(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(FindStableEnds.class, Access.NODE, (call, caller) -> find(call));
+        broker.calls().serve(ExpectResets.class, Access.NODE, (call, caller) -> expect(call));
+        broker.requests().before(ApiKeys.FETCH, this::fetching);
+        broker.requests().after(ApiKeys.LIST_OFFSETS, this::listed);
+    }
+
+    static OwedResets.Client client(Request request) {
+        return new OwedResets.Client(
+                request.context().principal.toString(),
+                Objects.requireNonNullElse(request.header().clientId(), ""));
+    }
+
+    void expire() {
+        owed.expire(nowMs());
+    }
+
+    private Ends find(FindStableEnds call) {
+        List<End> ends = new ArrayList<>();
+        var topics = broker.view().image().topics();
+        for (PartitionId id : call.partitions()) {
+            TopicImage topic = topics.getTopic(LinkView.kafkaId(id.topic()));
+            if (topic != null) {
+                var partition =
+                        broker.server().replicaManager().onlinePartition(new TopicPartition(topic.name(), id.index()));
+                if (partition.isDefined() && partition.get().isLeader()) {
+                    ends.add(new End(id, partition.get().localLogOrException().lastStableOffset()));
+                }
+            }
+        }
+        return new Ends(ends);
+    }
+
+    private Done expect(ExpectResets call) {
+        var client = new OwedResets.Client(call.principal(), call.clientId());
+        call.debts().forEach(debt -> owed.owe(client, debt.partition(), call.assignment(), debt.place(), nowMs()));
+        return Done.DONE;
+    }
+
+    private boolean fetching(Request request) {
+        if (owed.isEmpty()) {
+            return false;
+        }
+        OwedResets.Client client = client(request);
+        if (owed.owes(client)) {
+            for (var topic : request.body(FetchRequest.class).data().topics()) {
+                TopicImage named = broker.view().image().topics().getTopic(topic.topic());
+                Uuid id = named == null ? topic.topicId() : named.id();
+                topic.partitions()
+                        .forEach(each -> owed.fetched(
+                                client,
+                                request.context().connectionId,
+                                new PartitionId(LinkView.id(id), each.partition())));
+            }
+        }
+        return false;
+    }
+
+    private AbstractResponse listed(Request request, AbstractResponse response) {
+        if (owed.isEmpty() || !owed.owes(client(request))) {
+            return response;
+        }
+        for (var topic : ((ListOffsetsResponse) response).topics()) {
+            for (var answer : topic.partitions()) {
+                if (answer.errorCode() == Errors.NONE.code()) {
+                    amend(request, new TopicPartition(topic.name(), answer.partitionIndex()), answer);
+                }
+            }
+        }
+        return response;
+    }
+
+    private void amend(Request request, TopicPartition partition, ListOffsetsPartitionResponse answer) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(partition.topic());
+
+        var replica = broker.server().replicaManager().onlinePartition(partition);
+        if (link == null || replica.isEmpty()) {
+            return;
+        }
+        UnifiedLog log = replica.get().localLogOrException();
+        PartitionId id = LinkView.id(log);
+        List<OwedResets.Place> places = owed.asked(client(request), request.context().connectionId, id, nowMs());
+        for (OwedResets.Place place : asksForLatest(request, partition) ? places : List.<OwedResets.Place>of()) {
+            Position end = view.awaitsCut(link, id) ? null : BandEnds.of(replica.get(), place.generation());
+            if (end == null) {
+                answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()).setOffset(-1);
+                return;
+            }
+            long stood = Math.max(Math.min(place.offset(), end.offset()), log.logStartOffset());
+            answer.setOffset(Math.min(answer.offset(), stood));
+        }
+    }
+
+    private static boolean asksForLatest(Request request, TopicPartition partition) {
+        return request.body(ListOffsetsRequest.class).topics().stream()
+                .filter(topic -> topic.name().equals(partition.topic()))
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(asked -> asked.partitionIndex() == partition.partition()
+                        && asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

@@ -1,0 +1,112 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.core.call.Done;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.Start;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the old writer's members on their way back. One may join again in the background, with its old ID, while its
+ * application is still at work. So its commits count only once it has fetched its offsets here.
+ */
+final class Returns {
+    static final long WINDOW_MS = GroupMark.Failover.RECENT.toMillis();
+
+    private static final Logger LOG = LoggerFactory.getLogger(Returns.class);
+
+    private final Coordinator.Finder coordinators;
+
+    Returns(Coordinator.Finder coordinators) {
+        this.coordinators = coordinators;
+    }
+
+    /**
+     * A request has come in a member's name. What this notes is written before that member can join again.
+     *
+     * @param keepsId whether it would join under the same ID, as in the newer protocols
+     */
+    void heardFrom(Shard shard, String name, String memberId, boolean keepsId) {
+        Group group = shard.group(name);
+        if (memberId.isEmpty()
+                || Memberships.knows(group, memberId)
+                || shard.failover() == null
+                || !shard.takesNotes()) {
+            return;
+        }
+        List<Note> wanted = new ArrayList<>();
+        boolean recent = shard.recentFailover() != null;
+        if (recent) {
+            wanted.add(Note.returned(name));
+        }
+        if (keepsId && (recent || group == null || group instanceof ClassicGroup)) {
+            wanted.add(Note.dismissed(name, memberId));
+        }
+        wanted.removeIf(note -> shard.notes().get(note) != null);
+        if (!wanted.isEmpty()) {
+            next(
+                    shard,
+                    name,
+                    (later, records) -> wanted.forEach(note -> later.notes().put(note, records)));
+        }
+    }
+
+    static boolean isDismissed(Shard shard, String group, String memberId) {
+        return !memberId.isEmpty() && shard.notes().get(Note.dismissed(group, memberId)) != null;
+    }
+
+    /** @param memberId null from a client that does not give it, which is then known by its client ID */
+    static void fetchedOffsets(
+            Shard shard, String group, @Nullable String memberId, String clientId, List<CoordinatorRecord> records) {
+        List<String> ids = memberId == null || memberId.isEmpty()
+                ? Memberships.idsOf(shard.group(group), clientId)
+                : List.of(memberId);
+        ids.forEach(id -> shard.notes().delete(Note.dismissed(group, id), records));
+    }
+
+    /** A group that the failover kept turns out to commit. Its members go back to where they began, like any others. */
+    void dismissKept(Shard shard, String name) {
+        next(shard, name, (later, records) -> {
+            Notes notes = later.notes();
+            for (Note note : notes.all()) {
+                Start start = note.kind() == Note.Kind.START && note.group().equals(name)
+                        ? notes.start(name, note.subject())
+                        : null;
+                if (start != null && start.state() == Start.State.KEPT) {
+                    notes.put(
+                            note,
+                            start.become(Start.State.OWED, System.currentTimeMillis())
+                                    .toCommit(),
+                            records);
+                }
+            }
+            if (!records.isEmpty()) {
+                LOG.info(
+                        "Dismissing the members of group {}, whose first commit counts work from before a failover",
+                        name);
+                Copies.dismissMembers(later, name::equals, records);
+            }
+        });
+    }
+
+    /** The present operation is about to be refused, and so writes nothing. This one follows it. */
+    private void next(Shard shard, String group, BiConsumer<Shard, List<CoordinatorRecord>> operation) {
+        Coordinator coordinator = coordinators.of(shard.link(), group);
+        if (coordinator != null) {
+            coordinator.submit((later, records) -> {
+                if (later.takesNotes()) {
+                    operation.accept(later, records);
+                }
+                return Done.DONE;
+            });
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.groups.Resets.Debt;
+import io.twinlog.agent.groups.Resets.End;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.OwedResets;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.Start;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the answer that tells a member "no offset". Ordinarily that is to note its {@link Start}. After a failover it is
+ * to tell the partition's replicas, so that {@code auto.offset.reset=latest} leads back there and skips nothing.
+ */
+final class Starts {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final Broker broker;
+    private final Coordinator.Finder coordinators;
+    private final Set<Request> failed = ConcurrentHashMap.newKeySet();
+
+    /**
+     * @param owed where the member stood, in each partition whose replicas must know
+     * @param unnoted the partitions whose end must be noted
+     */
+    private record Needs(int generation, int groupEpoch, List<Debt> owed, Map<PartitionId, Note> unnoted) {}
+
+    Starts(Broker broker, Coordinator.Finder coordinators) {
+        this.broker = broker;
+        this.coordinators = coordinators;
+        broker.requests().hold(ApiKeys.OFFSET_FETCH, this::prepare);
+        broker.requests()
+                .after(
+                        ApiKeys.OFFSET_FETCH,
+                        (request, response) -> failed.remove(request)
+                                ? request.body().getErrorResponse(0, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
+                                : response);
+    }
+
+    private CompletableFuture<?> prepare(Request request, AbstractResponse response) {
+        return CompletableFuture.completedFuture((OffsetFetchResponse) response)
+                .thenCompose(answers -> CompletableFuture.allOf(request.body(OffsetFetchRequest.class).groups().stream()
+                        .map(group -> prepareGroup(request, group.memberId(), answers.group(group.groupId())))
+                        .toArray(CompletableFuture<?>[]::new)))
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        failed.add(request);
+                    }
+                });
+    }
+
+    private CompletableFuture<?> prepareGroup(
+            Request request, @Nullable String memberId, OffsetFetchResponseGroup answer) {
+        LinkView view = broker.view();
+        String group = answer.groupId();
+        Link link = answer.errorCode() == Errors.NONE.code() ? view.linkOfGroup(group) : null;
+        if (link == null || !link.phase().writerSide() || view.protocol() < ProtocolVersion.FOURTH) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        List<Slot> slots = withoutOffset(view, link, answer);
+        Coordinator coordinator = slots.isEmpty() && view.cuts(link).isEmpty() ? null : coordinators.of(link, group);
+        if (coordinator == null) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        OwedResets.Client client = Resets.client(request);
+        return coordinator
+                .submitIfNeeded((shard, records) -> {
+                    Returns.fetchedOffsets(shard, group, memberId, client.clientId(), records);
+                    Needs needs = needs(shard, group, client.clientId(), slots, records);
+                    // What it is owed, or is no longer refused, would not cross with it.
+                    if (!shard.takesNotes()
+                            && !(records.isEmpty() && needs.owed().isEmpty())) {
+                        throw new NoAnswer("this cluster does not write");
+                    }
+                    return needs;
+                })
+                .thenComposeAsync(
+                        needs -> CompletableFuture.allOf(
+                                announce(client, request.context().connectionId + " " + group, needs),
+                                note(coordinator, needs)),
+                        broker.threads().workers());
+    }
+
+    private static List<Slot> withoutOffset(LinkView view, Link link, OffsetFetchResponseGroup answer) {
+        List<Slot> slots = new ArrayList<>();
+        for (var topic : answer.topics()) {
+            TopicImage byId = view.image().topics().getTopic(topic.topicId());
+            String name = byId == null ? topic.name() : byId.name();
+            for (var partition : topic.partitions()) {
+                if (partition.errorCode() == Errors.NONE.code()
+                        && partition.committedOffset() < 0
+                        && link.spec().coversTopic(name)) {
+                    slots.add(new Slot(name, partition.partitionIndex()));
+                }
+            }
+        }
+        return slots;
+    }
+
+    private Needs needs(Shard shard, String group, String clientId, List<Slot> slots, List<CoordinatorRecord> records) {
+        Group members = shard.group(group);
+        Needs needs =
+                new Needs(shard.link().generation(), Memberships.epoch(members), new ArrayList<>(), new HashMap<>());
+        for (Slot slot : Memberships.idsOf(members, clientId).isEmpty() ? List.<Slot>of() : slots) {
+            PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
+            if (partition == null || registration(partition) == null) {
+                continue;
+            }
+            Note note = Note.start(group, slot);
+            Start known = shard.notes().start(group, slot);
+            Start owed = owed(shard, note, known, partition.topic());
+            if (owed != null) {
+                needs.owed().add(new Debt(partition, new OwedResets.Place(owed.generation(), owed.offset())));
+                if (known == null || known.state() == Start.State.HELD || known.state() == Start.State.OWED) {
+                    shard.notes()
+                            .put(
+                                    note,
+                                    owed.become(Start.State.RESUMED, System.currentTimeMillis())
+                                            .toCommit(),
+                                    records);
+                }
+            } else if (known == null) {
+                needs.unnoted().put(partition, note);
+            }
+        }
+        return needs;
+    }
+
+    /** Where "latest" must lead a member that takes its position now; null for the log's end. */
+    private static @Nullable Start owed(Shard shard, Note note, @Nullable Start known, UUID topicId) {
+        GroupMark.Failover failover = shard.failover();
+        if (failover == null) {
+            return null;
+        }
+        long now = System.currentTimeMillis();
+        Start atCut = Start.unknown(failover.generation(), topicId, now);
+        if (known == null) {
+            return shard.notes().isYoungerThan(Note.returned(note.group()), Returns.WINDOW_MS) ? atCut : null;
+        }
+        return switch (known.state()) {
+            case HELD -> failover.isRecent(now) && known.generation() < failover.generation() ? known : null;
+            // It may have read for weeks and never commit, so where it began says nothing of where it stood.
+            case KEPT -> failover.isRecent(now) ? atCut : null;
+            case OWED -> known;
+            case RESUMED -> shard.notes().isYoungerThan(note, Returns.WINDOW_MS) ? known : null;
+        };
+    }
+
+    /** Fails unless each leader has heard. */
+    private CompletableFuture<?> announce(OwedResets.Client client, String member, Needs needs) {
+        Map<Integer, List<Debt>> byReplica = new HashMap<>();
+        List<Integer> leaders = new ArrayList<>();
+        for (Debt debt : needs.owed()) {
+            PartitionRegistration partition = Objects.requireNonNull(registration(debt.partition()));
+            leaders.add(partition.leader);
+            for (int replica : partition.replicas) {
+                byReplica.computeIfAbsent(replica, same -> new ArrayList<>()).add(debt);
+            }
+        }
+        String assignment = member + " " + needs.groupEpoch();
+        List<CompletableFuture<?>> heard = new ArrayList<>();
+        byReplica.forEach((replica, debts) -> {
+            var call = new Resets.ExpectResets(client.principal(), client.clientId(), assignment, debts);
+            CompletableFuture<Done> answer = broker.network().call(new Address.Broker(replica), call, TIMEOUT);
+            if (leaders.contains(replica)) {
+                heard.add(answer);
+            }
+        });
+        return CompletableFuture.allOf(heard.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** A leader that is silent must not keep the member from its other partitions. A failover then takes the cut. */
+    private CompletableFuture<?> note(Coordinator coordinator, Needs needs) {
+        Map<Integer, List<PartitionId>> byLeader = new HashMap<>();
+        for (PartitionId id : needs.unnoted().keySet()) {
+            PartitionRegistration partition = registration(id);
+            if (partition != null && partition.leader >= 0) {
+                byLeader.computeIfAbsent(partition.leader, same -> new ArrayList<>())
+                        .add(id);
+            }
+        }
+        return CompletableFuture.allOf(byLeader.entrySet().stream()
+                .map(led -> broker.network()
+                        .call(new Address.Broker(led.getKey()), new Resets.FindStableEnds(led.getValue()), TIMEOUT)
+                        .thenCompose(found -> coordinator.submit(storing(needs, found.ends())))
+                        .exceptionally(silent -> Done.DONE))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static Coordinator.Operation<Done> storing(Needs needs, List<End> ends) {
+        return (shard, records) -> {
+            boolean open = shard.takesNotes() && shard.link().generation() == needs.generation();
+            for (End end : open ? ends : List.<End>of()) {
+                Note note = Objects.requireNonNull(needs.unnoted().get(end.partition()));
+                if (shard.notes().start(note.group(), note.subject()) == null) {
+                    Start start = new Start(
+                            end.offset(),
+                            needs.generation(),
+                            Start.State.HELD,
+                            end.partition().topic(),
+                            System.currentTimeMillis());
+                    shard.notes().put(note, start.toCommit(), records);
+                }
+            }
+            return Done.DONE;
+        };
+    }
+
+    private @Nullable PartitionRegistration registration(PartitionId id) {
+        return broker.view().image().topics().getPartition(LinkView.kafkaId(id.topic()), id.index());
+    }
+}

@@ -1,0 +1,60 @@
+package io.twinlog.core.groups;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names something that a coordinator must remember of a group. It is stored among the offsets of the {@link GroupMark}'s
+ * group, so it outlasts the coordinator and crosses at a flip.
+ *
+ * @param subject has no colon, as no topic's name does
+ */
+public record Note(Kind kind, String group, Slot subject) {
+    /** Leaves room for the rest in a key's string, of which each character may take three bytes. */
+    private static final int MAX_GROUP_LENGTH = 10_000;
+
+    public enum Kind {
+        /** The group's {@link Start} in a partition. */
+        START,
+        /** One of its members has come over from the old writer. */
+        RETURNED,
+        /** That member has yet to take its position from this cluster. */
+        DISMISSED;
+
+        private final String prefix = name().toLowerCase(Locale.ROOT) + ":";
+    }
+
+    public static Note start(String group, Slot slot) {
+        return new Note(Kind.START, group, slot);
+    }
+
+    public static Note returned(String group) {
+        return new Note(Kind.RETURNED, group, new Slot("", 0));
+    }
+
+    public static Note dismissed(String group, String memberId) {
+        UUID digest = UUID.nameUUIDFromBytes(memberId.getBytes(StandardCharsets.UTF_8));
+        return new Note(Kind.DISMISSED, group, new Slot(digest.toString(), 0));
+    }
+
+    /** Null if that offset of the mark's group is something else. */
+    public static @Nullable Note of(Slot stored) {
+        for (Kind kind : Kind.values()) {
+            if (stored.topic().startsWith(kind.prefix)) {
+                String[] names = stored.topic().substring(kind.prefix.length()).split(":", 2);
+                return new Note(kind, names[1], new Slot(names[0], stored.partition()));
+            }
+        }
+        return null;
+    }
+
+    public boolean fits() {
+        return group.length() <= MAX_GROUP_LENGTH;
+    }
+
+    public Slot stored() {
+        return new Slot(kind.prefix + subject.topic() + ":" + group, subject.partition());
+    }
+}

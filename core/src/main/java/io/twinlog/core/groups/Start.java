@@ -1,0 +1,59 @@
+package io.twinlog.core.groups;
+
+import io.twinlog.core.link.Position;
+import java.util.UUID;
+
+/**
+ * Where a partition ended when a member was told that its group has no offset there. With {@code
+ * auto.offset.reset=latest} it began no earlier, and that is where "latest" must lead it if a failover dismisses it.
+ *
+ * @param offset counts only as far as that generation's records survive
+ * @param sinceMs when it came into this state
+ */
+public record Start(long offset, int generation, State state, UUID topicId, long sinceMs) {
+    /** Then the member resumes where the generation ends. */
+    public static final long UNKNOWN = Long.MAX_VALUE;
+
+    public enum State {
+        /** No failover has come between the member and its position. */
+        HELD,
+        /** A failover kept the member, and may have lost what it had made of its records. */
+        KEPT,
+        /** The member was dismissed, and nobody has taken its place yet. */
+        OWED,
+        /** Somebody has. The group may rebalance a few more times before it commits. */
+        RESUMED
+    }
+
+    /** For a member that began where the new writer did not hear of it. */
+    public static Start unknown(int failoverGeneration, UUID topicId, long nowMs) {
+        return new Start(UNKNOWN, failoverGeneration - 1, State.OWED, topicId, nowMs);
+    }
+
+    public static Start of(Commit commit) {
+        String[] parts = commit.metadata().split(" ", 2);
+        return new Start(
+                commit.offset(),
+                Integer.parseInt(parts[0]),
+                State.valueOf(parts[1]),
+                commit.topicId(),
+                commit.timestampMs());
+    }
+
+    public Commit toCommit() {
+        return new Commit(new Position(offset, -1), generation + " " + state, sinceMs, -1, topicId);
+    }
+
+    public Start become(State next, long nowMs) {
+        return new Start(offset, generation, next, topicId, nowMs);
+    }
+
+    public Start atMost(long cut) {
+        return offset == UNKNOWN ? this : new Start(Math.min(offset, cut), generation, state, topicId, sinceMs);
+    }
+
+    /** Whether a commit counts records from before the cut, whose results may be lost. */
+    public boolean mayCountLostWork(long committed, long cut) {
+        return Math.min(committed, cut) > (offset == UNKNOWN ? 0 : offset);
+    }
+}

@@ -1,0 +1,30 @@
+package io.twinlog.core.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class NoteTest {
+    private static final Start AT_50 = new Start(50, 3, Start.State.KEPT, new UUID(1, 1), 1000);
+
+    @Test
+    void aNoteSurvivesAnyName() {
+        for (Note note : List.of(
+                Note.start("start:a:b", new Slot("orders", 3)), Note.returned(":"), Note.dismissed("g", "a:b"))) {
+            assertThat(Note.of(note.stored())).isEqualTo(note);
+        }
+        assertThat(Note.of(GroupMark.SLOT)).isNull();
+        assertThat(Start.of(AT_50.toCommit())).isEqualTo(AT_50);
+    }
+
+    @Test
+    void onlyACommitOfRecordsBetweenTheStartAndTheCutCanCountLostWork() {
+        assertThat(AT_50.mayCountLostWork(51, 100)).isTrue();
+        assertThat(AT_50.mayCountLostWork(50, 100)).isFalse();
+        assertThat(AT_50.mayCountLostWork(200, 50)).isFalse();
+        assertThat(Start.unknown(1, AT_50.topicId(), 0).atMost(100).mayCountLostWork(1, 100))
+                .isTrue();
+    }
+}

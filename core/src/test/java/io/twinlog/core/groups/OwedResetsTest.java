@@ -1,0 +1,74 @@
+package io.twinlog.core.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.link.PartitionId;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class OwedResetsTest {
+    private static final OwedResets.Client CLIENT = new OwedResets.Client("User:app", "rdkafka");
+    private static final PartitionId PARTITION = new PartitionId(new UUID(1, 1), 0);
+
+    private final OwedResets owed = new OwedResets();
+
+    @Test
+    void onlyThatClientIsToldAndOnlyUntilItFetches() {
+        owed.owe(CLIENT, PARTITION, "first", at(100), 0);
+
+        assertThat(owed.asked(new OwedResets.Client("User:other", "rdkafka"), "x", PARTITION, 0))
+                .isEmpty();
+        assertThat(owed.asked(CLIENT, "a", new PartitionId(PARTITION.topic(), 1), 0))
+                .isEmpty();
+        assertThat(owed.asked(CLIENT, "lost", PARTITION, 0)).containsExactly(at(100));
+        assertThat(owed.asked(CLIENT, "a", PARTITION, 0)).containsExactly(at(100));
+        owed.fetched(CLIENT, "a", PARTITION);
+        owed.owe(CLIENT, PARTITION, "first", at(100), 0);
+
+        assertThat(owed.asked(CLIENT, "b", PARTITION, 0)).isEmpty();
+        owed.expire(0);
+        assertThat(owed.isEmpty()).isTrue();
+    }
+
+    @Test
+    void aNamesakeThatOnlyReadsOrOnlyAsksTakesNothingAway() {
+        owed.owe(CLIENT, PARTITION, "first", at(100), 0);
+
+        owed.asked(CLIENT, "monitor", PARTITION, 0);
+        owed.fetched(CLIENT, "reader", PARTITION);
+
+        assertThat(owed.asked(CLIENT, "reader", PARTITION, 0)).isEmpty();
+        assertThat(owed.asked(CLIENT, "member", PARTITION, 0)).containsExactly(at(100));
+    }
+
+    @Test
+    void neitherOfTwoMembersOfOneNameGetsMoreThanItIsOwed() {
+        owed.owe(CLIENT, PARTITION, "one group", at(80), 0);
+        owed.owe(CLIENT, PARTITION, "another", at(100), 0);
+
+        for (String connection : new String[] {"a", "b"}) {
+            owed.asked(CLIENT, connection, PARTITION, 0);
+            assertThat(owed.asked(CLIENT, connection, PARTITION, 0)).contains(at(80));
+            owed.fetched(CLIENT, connection, PARTITION);
+            owed.fetched(CLIENT, connection, PARTITION);
+            assertThat(owed.asked(CLIENT, connection, PARTITION, 0)).isEmpty();
+        }
+        assertThat(owed.asked(CLIENT, "c", PARTITION, 0)).isEmpty();
+    }
+
+    @Test
+    void aDebtWaitsLongerForItsQuestionThanForItsFetch() {
+        owed.owe(CLIENT, PARTITION, "first", at(100), 0);
+        owed.expire(OwedResets.AFTER_ANSWER_MS);
+        assertThat(owed.asked(CLIENT, "a", PARTITION, OwedResets.AFTER_ANSWER_MS))
+                .containsExactly(at(100));
+
+        owed.expire(2 * OwedResets.AFTER_ANSWER_MS);
+
+        assertThat(owed.isEmpty()).isTrue();
+    }
+
+    private static OwedResets.Place at(long offset) {
+        return new OwedResets.Place(0, offset);
+    }
+}
