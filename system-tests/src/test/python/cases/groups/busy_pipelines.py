@@ -4,8 +4,8 @@ Two more are at work on lost orders, and commit those once they have joined agai
 
 from confluent_kafka import Consumer, KafkaException
 
-from lib import QUIET, admin, committed, main, missing, named, need, pair, read, say, until, write
-from polling import resume
+from lib import QUIET, admin, main, missing, named, need, pair, read, say, until, write
+from polling import resume, stored
 from relays import Relay
 
 DISMISSED = {"told": ("consumer", "listener"), "untold": ("consumer",), "classic": ("classic",)}
@@ -61,7 +61,7 @@ def check():
         for group, topic, offset in [("pool", "late", 10), ("ahead", "late", 10)] + [
             (group, "orders", 20) for group in DISMISSED
         ]:
-            until(lambda: committed(p.west, group, topic) == offset, f"the commit of {group} on the standby")
+            until(lambda: stored(p.west, group, topic) == offset, f"the commit of {group} on the standby")
         p.settle()
 
         p.lag()

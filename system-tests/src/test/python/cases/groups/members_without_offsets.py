@@ -6,8 +6,8 @@ import time
 
 from confluent_kafka import TopicPartition
 
-from lib import Java, admin, committed, main, named, need, pair, read, until, write
-from polling import Polling
+from lib import Java, admin, main, named, need, pair, read, until, write
+from polling import Polling, stored
 
 PROTOCOLS = ("classic", "consumer")
 PARTITIONS = {"accounts": 2, "alerts": 1, "rates": 1, "orders": 1}
@@ -45,7 +45,7 @@ def check():
                 members[group], expected[group] = join(p, group, topic, **settings), records
         write(p.east, "accounts", ["hello"])
         for protocol in PROTOCOLS:
-            until(lambda: committed(p.west, f"quiet-{protocol}", "accounts") == 1, "a commit on the standby")
+            until(lambda: stored(p.west, f"quiet-{protocol}", "accounts") == 1, "a commit on the standby")
         for member in members.values():
             member.hold()
         write(p.east, "accounts", kept, 1)

@@ -2,10 +2,11 @@
 
 import threading
 import time
+from contextlib import suppress
 
-from confluent_kafka import Consumer, KafkaError, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from lib import QUIET, until, write
+from lib import QUIET, committed, until, write
 
 
 class Polling(threading.Thread):
@@ -59,3 +60,16 @@ def resume(servers, group, topic):
     )
     finish(servers, topic, [reader.seen])
     return reader.seen
+
+
+def stored(servers, group, topic, partition=0):
+    """The group's offset. Unlike Java's, this admin client does not wait for a coordinator that is not ready."""
+    offsets = []
+
+    def answers():
+        with suppress(KafkaException):
+            offsets.append(committed(servers, group, topic, partition))
+        return offsets
+
+    until(answers, f"the offsets of {group}")
+    return offsets[0]

@@ -3,6 +3,7 @@ package io.twinlog.groups;
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Members keep their IDs across flips, so they can meet the timers of the last time that a cluster served them. */
 class SessionsIT {
     private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+    private static final Duration SHORT_SESSION = Duration.ofSeconds(15);
     private static final Duration LONGER_THAN_A_SESSION = Duration.ofSeconds(47);
 
     @Test
@@ -47,7 +50,21 @@ class SessionsIT {
                     RunningConsumer modern = new RunningConsumer(following, "modern", "consumer", ORDERS)) {
                 List<RunningConsumer> members = List.of(classic, modern);
                 members.forEach(member -> east.awaitOffset(member.group, ORDERS, 1));
-                switchOverPastARebalance(sandbox);
+                try (KafkaConsumer<String, String> hasty = following.consumer(
+                        "group.id",
+                        "hasty",
+                        "session.timeout.ms",
+                        Long.toString(SHORT_SESSION.toMillis()),
+                        "heartbeat.interval.ms",
+                        "500")) {
+                    hasty.subscribe(List.of(ORDERS.topic()));
+                    Clients.soon()
+                            .until(() -> !hasty.poll(Duration.ofMillis(50)).isEmpty());
+                    switchOverSlowlyPastARebalance(sandbox);
+                    assertThatCode(hasty::commitSync)
+                            .as("a member whose heartbeats outlasted its session in the fence")
+                            .doesNotThrowAnyException();
+                }
                 Instant expiry = Instant.now().plus(LONGER_THAN_A_SESSION);
                 sandbox.awaitPromotable(EAST);
 
@@ -68,7 +85,7 @@ class SessionsIT {
     }
 
     /** The Java consumer throws from poll if its SyncGroup is told that the coordinator is loading. */
-    private static void switchOverPastARebalance(Sandbox sandbox) throws Exception {
+    private static void switchOverSlowlyPastARebalance(Sandbox sandbox) throws Exception {
         Node writer = sandbox.east().brokers().get(0);
         var sync = new SyncGroupRequest.Builder(new SyncGroupRequestData()
                 .setGroupId("rebalancing")
@@ -79,9 +96,10 @@ class SessionsIT {
         try (KafkaConnection member = KafkaConnection.open(
                         Endpoint.parse(writer.address(Node.CLIENTS)), Dialer.of(Map::of), Clients.LIMIT);
                 Breakpoint fenced = new Breakpoint(sandbox, writer, "io.twinlog.agent.groups.Groups", "flush")) {
-            switchover = CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "switchover"));
+            switchover = CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "switchover", "--timeout", "90s"));
             fenced.await();
             answer = member.<SyncGroupResponse>call(sync, Clients.LIMIT).error();
+            Thread.sleep(SHORT_SESSION.plusSeconds(2).toMillis());
         }
         switchover.join();
         assertThat(answer).isEqualTo(Errors.REBALANCE_IN_PROGRESS);

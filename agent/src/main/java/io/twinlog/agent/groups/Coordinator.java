@@ -62,6 +62,16 @@ final class Coordinator {
         return broker.links().stream().map(Link::spec).toList();
     }
 
+    boolean owns(String group) {
+        return owns(broker.view(), link, group);
+    }
+
+    /** Of several links that match a group, only the first has it. */
+    static boolean owns(LinkView view, LinkSpec link, String group) {
+        Link owner = view.linkOfGroup(group);
+        return owner != null && owner.spec().id().equals(link.id());
+    }
+
     TopicsImage topics() {
         return broker.view().image().topics();
     }

@@ -12,11 +12,14 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorEvent;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -60,7 +63,22 @@ final class CoordinatorInternals {
             Duration.class,
             CoordinatorWriteOperation.class);
 
+    /** The type of its last parameter is in another package in each release. */
+    private static final Method DELETE = Stream.of(GroupCoordinatorService.class.getMethods())
+            .filter(method -> method.getName().equals("deleteGroups"))
+            .findAny()
+            .orElseThrow();
+
+    private static final Field NO_CACHING = field(DELETE.getParameterTypes()[2], "NO_CACHING");
+
     private CoordinatorInternals() {}
+
+    /** As a client would, so that a share group's state goes too. */
+    @SuppressWarnings("unchecked")
+    static CompletableFuture<DeletableGroupResultCollection> delete(Broker broker, String group) {
+        return (CompletableFuture<DeletableGroupResultCollection>) run(
+                () -> DELETE.invoke(broker.server().groupCoordinator(), null, List.of(group), NO_CACHING.get(null)));
+    }
 
     @SuppressWarnings("unchecked")
     static CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime(Broker broker) {

@@ -1,5 +1,7 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
@@ -31,11 +34,35 @@ final class Copies {
         return all;
     }
 
+    /** Leaves out this cluster's own groups, of which the writer has only what once crossed from here. */
+    static Map<String, WriterGroup<CoordinatorRecord>> withoutOwn(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, Set<String> guests) {
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        all.replaceAll((name, group) -> guests.contains(name) && shard.isLocal(name) ? ABSENT : group);
+        return all;
+    }
+
+    /** Under new patterns, a group that the writer lacks may never have been a copy. Returns those that it marks as local. */
+    static Set<String> adopt(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        Set<String> own = shard.names().stream()
+                .filter(name -> !ShareOffsets.isHolder(name)
+                        && shard.isCopy(name)
+                        && !groups.getOrDefault(name, ABSENT).exists())
+                .collect(Collectors.toSet());
+        own.forEach(name -> records.add(shard.markingLocal(name)));
+        return own;
+    }
+
     /** Replaces all of the link's groups: one that is not given is one that the writer lacks. */
     static void replaceAll(
-            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+            Shard shard,
+            Map<String, WriterGroup<CoordinatorRecord>> groups,
+            Set<String> spared,
+            List<CoordinatorRecord> records) {
         Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
         shard.names().forEach(name -> all.putIfAbsent(name, ABSENT));
+        all.keySet().removeAll(spared);
         replace(shard, all, records);
     }
 
@@ -77,16 +104,26 @@ final class Copies {
             // A tombstone also voids what an old transaction left open, which could otherwise surface later.
             // A group that the writer lacks may read another link's topics here on its own account.
             boolean writers = shard.covers(slot) || (group.exists() && shard.carries(slot));
-            if (writers && (!group.offsets().containsKey(slot) || shard.inTransaction(name, slot))) {
+            if (writers
+                    && !shard.releases(slot)
+                    && (!group.offsets().containsKey(slot) || shard.inTransaction(name, slot))) {
                 records.add(GroupRecords.deletion(name, slot));
                 deleted.add(slot);
             }
         }
         group.offsets().forEach((slot, commit) -> {
-            if (shard.carries(slot) && (deleted.contains(slot) || !commit.equals(shard.offset(name, slot)))) {
+            if (shard.carries(slot)
+                    && !shard.releases(slot)
+                    && (deleted.contains(slot) || !commit.equals(shard.offset(name, slot)))) {
                 records.add(GroupRecords.offset(name, slot, commit));
             }
         });
+        if (shard.knowsNotes()
+                && ShareOffsets.isHolder(name)
+                && !deleted.isEmpty()
+                && shard.isShareGroup(ShareOffsets.owner(name))) {
+            shard.notes().put(Note.on(Note.Kind.OUTLIVED, ShareOffsets.owner(name)), records);
+        }
         if (group.offsets().isEmpty() && !deleted.isEmpty() && deleted.size() == present.size()) {
             shard.remove(name, records);
         }

@@ -77,7 +77,7 @@ public final class DeletedOffsets {
         found.forEach((id, last) -> offsets.put(
                 id,
                 last.offsets().stream()
-                        .filter(offset -> link.spec().coversGroup(offset.group()))
+                        .filter(offset -> Coordinator.owns(broker.view(), link.spec(), offset.group()))
                         .toList()));
         return new Collected(offsets);
     }

@@ -56,7 +56,7 @@ final class Following {
     void step(Link link) {
         boolean atEnd = reader.read(link, POLL);
         openProducers = reader.ledger().openOffsets().stream()
-                .filter(offset -> link.spec().coversGroup(offset.group()))
+                .filter(offset -> coordinator.owns(offset.group()))
                 .map(OpenOffset::producerId)
                 .collect(Collectors.toSet());
         if (reader.describes(generation)) {
@@ -132,8 +132,8 @@ final class Following {
         Map<String, WriterGroup<CoordinatorRecord>> groups = ledger.copy(names);
         // A write that fails may have landed in part.
         replacedOn = null;
-        Outcome outcome = coordinator.run((shard, records) ->
-                write(shard, basis.whole() ? groups : Copies.overEarlier(shard, groups), startOver, records));
+        Set<String> guests = startOver || !skipped.isEmpty() ? reader.guests() : Set.of();
+        Outcome outcome = coordinator.run((shard, records) -> write(shard, basis, groups, guests, startOver, records));
         replacedOn = basis;
         replacedFor = link.spec();
         wroteNanos = System.nanoTime();
@@ -143,22 +143,33 @@ final class Following {
 
     private Outcome write(
             Shard shard,
-            Map<String, WriterGroup<CoordinatorRecord>> groups,
+            Basis basis,
+            Map<String, WriterGroup<CoordinatorRecord>> read,
+            Set<String> guests,
             boolean startOver,
             List<CoordinatorRecord> records) {
         checkStillFollows(shard);
+        Set<String> again = new HashSet<>(shard.localGroups());
+        Set<String> own = guests.stream().filter(again::contains).collect(Collectors.toSet());
+        var groups = Copies.withoutOwn(shard, basis.whole() ? read : Copies.overEarlier(shard, read), own);
         if (startOver) {
-            Copies.replaceAll(shard, groups, records);
-            GroupMark mark = new GroupMark(false, generation, null);
-            if (!mark.equals(shard.mark())) {
+            GroupMark last = shard.mark();
+            String patterns = GroupMark.patternsOf(basis.links());
+            boolean first = last == null || (!last.writer() && !patterns.equals(last.patterns()));
+            Set<String> adopted = first ? Copies.adopt(shard, groups, records) : Set.of();
+            again.addAll(adopted);
+            Copies.replaceAll(shard, groups, adopted, records);
+            GroupMark mark = new GroupMark(false, generation, null, first && !basis.whole() ? null : patterns);
+            if (!mark.equals(last)) {
                 records.add(shard.marking(mark));
             }
         } else {
             Copies.replace(shard, groups, records);
         }
-        Set<String> live = shard.names().stream().filter(shard::isLive).collect(Collectors.toSet());
-        Set<String> again = new HashSet<>(live);
-        again.addAll(shard.localGroups());
+        Set<String> live = shard.names().stream()
+                .filter(name -> shard.isLive(name) && !own.contains(name))
+                .collect(Collectors.toSet());
+        again.addAll(live);
         return new Outcome(again, live);
     }
 

@@ -164,25 +164,40 @@ final class GroupGate {
             return;
         }
         requireWriter(shard, admission);
+        claim(shard, client, request.group(), admission);
         if (shard.cuts() != null) {
             staleCommits.judge(shard, ((RequestContext) client).connectionId, request);
         }
+    }
+
+    /** A cluster's own group stays so through flips, until it commits on the other cluster or follows the link. */
+    private static void claim(Shard shard, AuthorizableRequestContext client, String group, Admission admission) {
+        List<CoordinatorRecord> records = new ArrayList<>();
+        shard.notes().delete(Note.on(Note.Kind.GUEST, group), records);
+        if (shard.isLocal(group)
+                && shard.link().spec().followingListeners().stream()
+                        .anyMatch(client.listenerName()::equalsIgnoreCase)) {
+            records.add(shard.unmarkingLocal(group));
+        }
+        records.forEach(admission::alsoWrite);
     }
 
     void deletion(GroupCoordinatorShard coordinator, String group, Admission admission) {
         Shard shard = served(coordinator, group);
         if (shard != null && shard.link().phase().writerSide()) {
             requireWriter(shard, admission);
-            forgetIfEmpty(shard, group, admission);
         } else if (shard != null && shard.isCopy(group)) {
             throw mirrored(shard, group);
         }
+        if (shard != null) {
+            forgetIfEmpty(shard, group, admission);
+        }
     }
 
-    /** A group that starts over owes nobody a place. */
+    /** A group that starts over is owed nothing. */
     private static void forgetIfEmpty(Shard shard, String name, Admission admission) {
         Group group = shard.group(name);
-        if (shard.failover() != null && group != null && group.isEmpty()) {
+        if (group != null && group.isEmpty()) {
             List<CoordinatorRecord> records = new ArrayList<>();
             shard.notes().all().stream()
                     .filter(note -> note.group().equals(name) && note.kind() != Note.Kind.DISMISSED)

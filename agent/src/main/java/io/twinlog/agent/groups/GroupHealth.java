@@ -50,13 +50,12 @@ final class GroupHealth {
         }
         if (!unplaced.isEmpty()) {
             report.problems()
-                    .add(
-                            new Problem(
-                                    "group_without_offset",
-                                    false,
-                                    "Members of these groups hold partitions in which they have never committed, so with auto.offset.reset=latest they may skip records there at a failover: "
-                                            + named(unplaced) + ".",
-                                    "Commit each partition's position once it is assigned, or set auto.offset.reset=earliest."));
+                    .add(new Problem(
+                            "group_without_offset",
+                            false,
+                            "Members of these groups hold partitions in which they have never committed, so a failover sends them back to where they began there, or leaves them their buffers if they never commit: "
+                                    + named(unplaced) + ".",
+                            "Commit each partition's position once it is assigned."));
         }
     }
 

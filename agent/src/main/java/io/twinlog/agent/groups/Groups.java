@@ -12,6 +12,8 @@ import io.twinlog.core.call.Steps.Coordinated;
 import io.twinlog.core.call.Steps.FlushCommits;
 import io.twinlog.core.call.Steps.ReconcileGroups;
 import io.twinlog.core.call.Steps.SettleGroups;
+import io.twinlog.core.groups.ReleaseOffsets;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.HashMap;
@@ -66,6 +68,7 @@ public final class Groups implements Component {
         broker.requests().after(ApiKeys.METADATA, Patterns::narrowListing);
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
         broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
+        broker.calls().serve(ReleaseOffsets.class, Access.NODE, (call, caller) -> release(call));
         broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));
         broker.calls().serve(ShareFetches.AwaitShareGroup.class, Access.NODE, (call, caller) -> {
             Keeper keeper = keepers.get(
@@ -121,6 +124,9 @@ public final class Groups implements Component {
     }
 
     private synchronized void syncShareGroups(Link link) {
+        if (broker.view().image().topics().getTopic(Topic.SHARE_GROUP_STATE_TOPIC_NAME) != null) {
+            keepersOf(link).values().forEach(keeper -> shareGroups.dropOutlived(keeper.coordinator()));
+        }
         if (link.phase().writerSide() && broker.view().protocol() >= ProtocolVersion.THIRD) {
             keepersOf(link).values().forEach(keeper -> shareGroups.sync(keeper.coordinator()));
         }
@@ -217,6 +223,26 @@ public final class Groups implements Component {
             }
             Thread.sleep(RECONCILE_POLL_MILLIS);
         }
+    }
+
+    private Coordinated release(ReleaseOffsets call) throws InterruptedException {
+        Link link = broker.awaitLink(call.link());
+        Change change = link.state().change();
+        Set<Integer> done = new TreeSet<>();
+        keepersOf(link).forEach((index, keeper) -> {
+            try {
+                OpenOffsets.abortAll(keeper.coordinator(), (shard, records) -> {
+                    StoredOffsets.lowerAll(
+                            shard, (group, partition, commit) -> call.ends().get(partition), records);
+                    return change != null && change.kind() == Change.Kind.DELETE ? shard.openProducers() : Set.of();
+                });
+            } catch (ApiException e) {
+                throw new NoAnswer("the groups' offsets cannot be written yet: " + e.getMessage());
+            }
+            done.add(index);
+        });
+        boolean none = broker.view().image().topics().getTopic(Coordinator.TOPIC) == null;
+        return new Coordinated(done, none ? 0 : total(), List.of());
     }
 
     private int total() {

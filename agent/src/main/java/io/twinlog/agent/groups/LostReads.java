@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.groups.Commit;
@@ -12,6 +13,7 @@ import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
@@ -22,10 +24,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Notes which groups of an old writer had read beyond the cuts, before a rejoin replaces their offsets. */
+/** Notes which groups of an old writer had read beyond the cuts, before a rejoin replaces their offsets, and lowers those that it does not replace. */
 final class LostReads {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -64,7 +68,26 @@ final class LostReads {
             var byGroup = coordinator.run((shard, records) -> beyond(shard, cuts));
             broker.service(Quarantine.class)
                     .noteReads(index, new Quarantined.Reads(link.name(), link.generation(), byGroup));
+            coordinator.run((shard, records) -> {
+                lowerOthers(shard, cuts, records);
+                return Done.DONE;
+            });
         }
+    }
+
+    /** The groups of other links, of none, and this cluster's own get no offsets from the new writer. */
+    private static void lowerOthers(Shard shard, Cuts cuts, List<CoordinatorRecord> records) {
+        StoredOffsets.lowerAll(
+                shard,
+                (group, partition, commit) -> {
+                    boolean spared = (shard.covers(group) && !shard.isLocal(group))
+                            || cuts.pending().contains(partition)
+                            || EpochBands.bandOf(commit.position().leaderEpoch()) >= cuts.generation();
+                    return spared
+                            ? null
+                            : Objects.requireNonNullElse(cuts.positions().get(partition), new Position(0, -1));
+                },
+                records);
     }
 
     private static boolean hasOwnOffsets(Shard shard) {

@@ -76,9 +76,10 @@ final class Notes {
             Map<String, WriterGroup.Cut<CoordinatorRecord>> groups,
             List<CoordinatorRecord> records) {
         Map<Note, Commit> notes = new HashMap<>();
-        (writers == null ? Map.<Slot, Commit>of() : writers.offsets()).forEach((stored, value) -> {
+        Map<Slot, Commit> crossed = writers == null ? Map.of() : writers.offsets();
+        crossed.forEach((stored, value) -> {
             Note note = Note.of(stored);
-            if (note != null) {
+            if (note != null && note.kind() != Note.Kind.GUEST && note.kind() != Note.Kind.OUTLIVED) {
                 notes.put(note, value);
             }
         });
@@ -89,7 +90,8 @@ final class Notes {
                             .toCommit()
                     : value);
         }
-        all().forEach(note -> delete(note, records));
+        all().stream().filter(note -> note.kind() != Note.Kind.OUTLIVED).forEach(note -> delete(note, records));
+        Shard.localGroups(crossed.keySet()).forEach(group -> put(Note.on(Note.Kind.GUEST, group), records));
         notes.forEach((note, value) -> put(note, value, records));
     }
 
@@ -125,10 +127,15 @@ final class Notes {
 
     private boolean isNeeded(Note note, long retentionMs) {
         Group group = shard.group(note.group());
-        if (note.kind() != Note.Kind.START) {
-            return isYoungerThan(
-                    note, note.kind() == Note.Kind.DISMISSED ? Memberships.pollLimitMs(group) : Returns.WINDOW_MS);
-        }
+        return switch (note.kind()) {
+            case START -> isNeededStart(note, group, retentionMs);
+            case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
+            case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
+            case GUEST, OUTLIVED -> group != null;
+        };
+    }
+
+    private boolean isNeededStart(Note note, @Nullable Group group, long retentionMs) {
         Start start = start(note.group(), note.subject());
         if (start == null || shard.offset(note.group(), note.subject()) != null) {
             return false;

@@ -45,7 +45,7 @@ final class Returns {
         List<Note> wanted = new ArrayList<>();
         boolean recent = shard.recentFailover() != null;
         if (recent) {
-            wanted.add(Note.returned(name));
+            wanted.add(Note.on(Note.Kind.RETURNED, name));
         }
         if (keepsId && (recent || group == null || group instanceof ClassicGroup)) {
             wanted.add(Note.dismissed(name, memberId));

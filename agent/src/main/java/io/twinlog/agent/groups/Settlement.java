@@ -46,9 +46,10 @@ final class Settlement {
     Set<String> run(Link link) {
         readToEnd(link);
         Set<String> rewound = new TreeSet<>();
+        Set<String> guests = reader.guests();
         boolean described = reader.describes(cuts.generation() - 1);
         if (described || !cuts.keepsTransactions()) {
-            clear(reader.ledger().names());
+            clear(reader.ledger().names(), guests);
         }
         if (described) {
             Map<String, WriterGroup<CoordinatorRecord>> groups =
@@ -56,8 +57,10 @@ final class Settlement {
             boolean whole = reader.isWhole();
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
-                    (shard, records) ->
-                            writeOffsets(shard, whole ? groups : Copies.overEarlier(shard, groups), records)));
+                    (shard, records) -> writeOffsets(
+                            shard,
+                            Copies.withoutOwn(shard, whole ? groups : Copies.overEarlier(shard, groups), guests),
+                            records)));
             cut.entrySet().stream()
                     .filter(group -> group.getValue().readLostRecords())
                     .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
@@ -74,7 +77,9 @@ final class Settlement {
         GroupMark mark = GroupMark.settled(cuts, reader.mark(), System.currentTimeMillis());
         coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
             StoredOffsets.clampAll(shard, cuts, true, records);
-            shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
+            if (!shard.knowsNotes()) {
+                shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
+            }
             records.add(shard.marking(mark));
             shard.sessions().start();
             return Done.DONE;
@@ -83,9 +88,13 @@ final class Settlement {
     }
 
     /** Ends what was going on here in the writer's groups: a stray consumer, or an earlier try at this. */
-    private void clear(Set<String> writers) {
+    private void clear(Set<String> writers, Set<String> guests) {
         OpenOffsets.abortAll(coordinator, unlessOpen(Set.of(), (shard, records) -> {
-            Copies.dismissMembers(shard, name -> writers.contains(name) || shard.isCopy(name), records);
+            Copies.dismissMembers(
+                    shard,
+                    name -> shard.isCopy(name)
+                            || (writers.contains(name) && !(guests.contains(name) && shard.isLocal(name))),
+                    records);
             return shard.openProducers();
         }));
     }
@@ -110,7 +119,7 @@ final class Settlement {
                 all.put(name, cut);
             }
         });
-        Copies.replaceAll(shard, clamped, records);
+        Copies.replaceAll(shard, clamped, Set.of(), records);
         if (shard.knowsNotes()) {
             shard.notes().replace(cuts, groups.get(GroupMark.group(shard.link().spec())), all, records);
         }

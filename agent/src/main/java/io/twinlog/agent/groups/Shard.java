@@ -13,6 +13,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,12 @@ final class Shard {
     @Nullable
     Cuts cuts() {
         return cuts(view, link);
+    }
+
+    /** Whether the topic is leaving its link, so that its copy has stopped and is being cut. */
+    boolean releases(Slot slot) {
+        Link its = view.linkOfTopic(slot.topic());
+        return its != null && its.releases(slot.topic());
     }
 
     boolean anyLinkFailedOver() {
@@ -181,7 +188,12 @@ final class Shard {
     }
 
     List<String> localGroups() {
-        return slots(marks).stream()
+        return localGroups(slots(marks));
+    }
+
+    /** @param marks where either cluster's reserved group has offsets */
+    static List<String> localGroups(Collection<Slot> marks) {
+        return marks.stream()
                 .map(Slot::topic)
                 .filter(name -> name.startsWith(LOCAL))
                 .map(name -> name.substring(LOCAL.length()))

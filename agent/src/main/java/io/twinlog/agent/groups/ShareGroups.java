@@ -7,6 +7,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.PartitionId;
@@ -54,8 +55,35 @@ final class ShareGroups {
     /** Whether the group's members must wait for the start offsets that a flip brought. */
     static boolean awaitsOffsets(Shard shard, String name) {
         return shard.cuts() != null
-                && !isInForce(
-                        shard.offsets(ShareOffsets.holder(name)), shard.link().generation());
+                && (isOutlived(shard, name)
+                        || !isInForce(
+                                shard.offsets(ShareOffsets.holder(name)),
+                                shard.link().generation()));
+    }
+
+    private static boolean isOutlived(Shard shard, String name) {
+        return shard.notes().get(Note.on(Note.Kind.OUTLIVED, name)) != null;
+    }
+
+    /** Deletes the share groups that this cluster kept from its last turn, and whose offsets the writer has deleted since. */
+    void dropOutlived(Coordinator coordinator) {
+        attempt(() -> coordinator
+                .read(shard -> shard.names().stream()
+                        .filter(name -> shard.isShareGroup(name) && isOutlived(shard, name))
+                        .toList())
+                .forEach(name -> attempt(() -> drop(coordinator, name))));
+    }
+
+    private void drop(Coordinator coordinator, String name) {
+        coordinator.run((shard, records) -> {
+            // On a standby they are its own readers, and are left alone.
+            if (isWriters(shard) && shard.group(name) instanceof ShareGroup group && !group.isEmpty()) {
+                dismiss(shard, group, records);
+            }
+            return Done.DONE;
+        });
+        await(CoordinatorInternals.delete(broker, name))
+                .forEach(result -> Errors.forCode(result.errorCode()).maybeThrow());
     }
 
     private static boolean isInForce(Map<Slot, Commit> held, int generation) {
@@ -96,7 +124,7 @@ final class ShareGroups {
         Map<String, Known> found = new HashMap<>();
         for (String name : isWriters(shard) ? shard.names() : List.<String>of()) {
             String owner = ShareOffsets.owner(name);
-            if (ShareOffsets.isHolder(name) || shard.isShareGroup(name)) {
+            if ((ShareOffsets.isHolder(name) || shard.isShareGroup(name)) && !isOutlived(shard, owner)) {
                 found.put(
                         owner,
                         new Known(
@@ -116,7 +144,8 @@ final class ShareGroups {
         Map<Slot, Commit> now = group.exists() ? describe(name, group) : Map.of();
         Set<Slot> gone = new HashSet<>(group.held().keySet());
         group.held().forEach((slot, held) -> {
-            if (now.containsKey(slot) || System.currentTimeMillis() - held.timestampMs() < SETTLING_MS) {
+            if (now.containsKey(slot)
+                    || (group.exists() && System.currentTimeMillis() - held.timestampMs() < SETTLING_MS)) {
                 gone.remove(slot);
             }
         });

@@ -89,6 +89,15 @@ final class StaleCommits {
             CommitRequest.Entry entry,
             List<BandEnds.Question> unknown) {
         Commit present = StoredOffsets.served(shard, request.group(), entry.slot());
+        Commit unchecked = present == null && shard.knowsNotes() ? shard.offset(request.group(), entry.slot()) : null;
+        if (unchecked != null && entry.position().offset() <= unchecked.offset()) {
+            // Its partition awaits the cut, and must not hold up the others.
+            entry.lower()
+                    .accept(new Position(
+                            entry.position().offset(),
+                            ClosedPartitions.uncheckedEpoch(log.cuts().generation())));
+            return Verdict.STORE;
+        }
         Start start = present == null && request.byMember() ? shard.notes().start(request.group(), entry.slot()) : null;
         boolean kept = start != null && start.state() == Start.State.KEPT;
         if (start != null && kept) {

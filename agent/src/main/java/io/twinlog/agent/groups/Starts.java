@@ -26,7 +26,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -48,6 +50,7 @@ final class Starts {
 
     private final Broker broker;
     private final Coordinator.Finder coordinators;
+    private final ClosedPartitions closed;
     private final Set<Request> failed = ConcurrentHashMap.newKeySet();
 
     /**
@@ -59,6 +62,7 @@ final class Starts {
     Starts(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         this.coordinators = coordinators;
+        closed = new ClosedPartitions(broker);
         broker.requests().hold(ApiKeys.OFFSET_FETCH, this::prepare);
         broker.requests()
                 .after(
@@ -71,7 +75,7 @@ final class Starts {
     private CompletableFuture<?> prepare(Request request, AbstractResponse response) {
         return CompletableFuture.completedFuture((OffsetFetchResponse) response)
                 .thenCompose(answers -> CompletableFuture.allOf(request.body(OffsetFetchRequest.class).groups().stream()
-                        .map(group -> prepareGroup(request, group.memberId(), answers.group(group.groupId())))
+                        .map(group -> prepareGroup(request, answers, group))
                         .toArray(CompletableFuture<?>[]::new)))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
@@ -81,9 +85,10 @@ final class Starts {
     }
 
     private CompletableFuture<?> prepareGroup(
-            Request request, @Nullable String memberId, OffsetFetchResponseGroup answer) {
+            Request request, OffsetFetchResponse response, OffsetFetchRequestGroup asked) {
         LinkView view = broker.view();
-        String group = answer.groupId();
+        String group = asked.groupId();
+        OffsetFetchResponseGroup answer = response.group(group);
         Link link = answer.errorCode() == Errors.NONE.code() ? view.linkOfGroup(group) : null;
         if (link == null || !link.phase().writerSide() || view.protocol() < ProtocolVersion.FOURTH) {
             return CompletableFuture.completedFuture(Done.DONE);
@@ -96,7 +101,8 @@ final class Starts {
         OwedResets.Client client = Resets.client(request);
         return coordinator
                 .submitIfNeeded((shard, records) -> {
-                    Returns.fetchedOffsets(shard, group, memberId, client.clientId(), records);
+                    closed.amend(shard, request, response, answer);
+                    Returns.fetchedOffsets(shard, group, asked.memberId(), client.clientId(), records);
                     Needs needs = needs(shard, group, client.clientId(), slots, records);
                     // What it is owed, or is no longer refused, would not cross with it.
                     if (!shard.takesNotes()
@@ -112,11 +118,15 @@ final class Starts {
                         broker.threads().workers());
     }
 
+    static String name(LinkView view, OffsetFetchResponseTopics topic) {
+        TopicImage byId = view.image().topics().getTopic(topic.topicId());
+        return byId == null ? topic.name() : byId.name();
+    }
+
     private static List<Slot> withoutOffset(LinkView view, Link link, OffsetFetchResponseGroup answer) {
         List<Slot> slots = new ArrayList<>();
         for (var topic : answer.topics()) {
-            TopicImage byId = view.image().topics().getTopic(topic.topicId());
-            String name = byId == null ? topic.name() : byId.name();
+            String name = name(view, topic);
             for (var partition : topic.partitions()) {
                 if (partition.errorCode() == Errors.NONE.code()
                         && partition.committedOffset() < 0
@@ -166,7 +176,9 @@ final class Starts {
         long now = System.currentTimeMillis();
         Start atCut = Start.unknown(failover.generation(), topicId, now);
         if (known == null) {
-            return shard.notes().isYoungerThan(Note.returned(note.group()), Returns.WINDOW_MS) ? atCut : null;
+            return shard.notes().isYoungerThan(Note.on(Note.Kind.RETURNED, note.group()), Returns.WINDOW_MS)
+                    ? atCut
+                    : null;
         }
         return switch (known.state()) {
             case HELD -> failover.isRecent(now) && known.generation() < failover.generation() ? known : null;

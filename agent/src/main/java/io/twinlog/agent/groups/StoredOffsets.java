@@ -11,6 +11,7 @@ import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds every offset on a log to that log's cut, whichever link its group is in. Some cuts are made only later. */
 final class StoredOffsets {
+    interface Ends {
+        /** Null if the offset is left alone. */
+        @Nullable
+        Position find(String group, PartitionId partition, Commit commit);
+    }
+
+    /** The cuts of the shard's own link, which the driver may not have stored yet. */
+    private record Own(Cuts cuts, boolean settling) {}
+
     private StoredOffsets() {}
 
     /**
@@ -33,7 +43,7 @@ final class StoredOffsets {
         Set<String> rewound = new HashSet<>();
         for (String group : cuts.lossy() || shard.anyLinkFailedOver() ? shard.allNames() : List.<String>of()) {
             shard.offsets(group).forEach((slot, commit) -> {
-                if (limit(shard, settling ? cuts : null, group, slot, commit) instanceof CommitLimit.At at
+                if (limit(shard, new Own(cuts, settling), group, slot, commit) instanceof CommitLimit.At at
                         && commit.offset() > at.end().offset()) {
                     records.add(GroupRecords.offset(group, slot, commit.loweredTo(at.end())));
                     rewound.add(ShareOffsets.owner(group));
@@ -41,6 +51,22 @@ final class StoredOffsets {
             });
         }
         return rewound;
+    }
+
+    /**
+     * For logs that are truncated with no promotion: at a rejoin, and when a copy leaves its link.
+     *
+     */
+    static void lowerAll(Shard shard, Ends ends, List<CoordinatorRecord> records) {
+        for (String group : shard.allNames()) {
+            shard.offsets(group).forEach((slot, commit) -> {
+                PartitionId partition = shard.covers(slot) ? shard.partition(slot, commit.topicId()) : null;
+                Position end = partition == null ? null : ends.find(group, partition, commit);
+                if (end != null && commit.offset() > end.offset()) {
+                    records.add(GroupRecords.offset(group, slot, commit.loweredTo(end)));
+                }
+            });
+        }
     }
 
     /** A group's offsets as they will be once {@link #clampAll} has run. Fails while one of them awaits its cut. */
@@ -102,19 +128,20 @@ final class StoredOffsets {
         }
     }
 
-    /** @param settling the cuts of the shard's link while its mark has yet to be written */
-    private static CommitLimit limit(Shard shard, @Nullable Cuts settling, String group, Slot slot, Commit commit) {
+    private static CommitLimit limit(Shard shard, @Nullable Own own, String group, Slot slot, Commit commit) {
         Shard topics = shard.ofTopic(slot.topic());
-        Cuts cuts = topics == null ? null : topics == shard && settling != null ? settling : topics.cuts();
+        Cuts cuts = topics == null ? null : topics == shard && own != null ? own.cuts() : topics.cuts();
         PartitionId partition = cuts == null || !cuts.lossy() ? null : shard.partition(slot, commit.topicId());
         if (topics == null || cuts == null || partition == null) {
             return new CommitLimit.None();
         }
-        boolean old = topics.access() == GroupAccess.CLOSED || topics.precedesMark(group, slot);
+        boolean old = topics.access() == GroupAccess.CLOSED
+                || topics.precedesMark(group, slot)
+                || commit.position().leaderEpoch() == ClosedPartitions.uncheckedEpoch(cuts.generation());
         Shard groups = shard.ofGroup(group);
         if (!old && groups != null && !groups.covers(slot)) {
             // It may have come with the later failover of its own link, from a log that had yet to be truncated.
-            boolean crossed = (groups == shard && settling != null)
+            boolean crossed = (groups == shard && own != null && own.settling())
                     || (groups.cuts() != null && groups.precedesMark(group, slot));
             old = crossed
                     && (commit.hasEpoch()

@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 
 /**
- * Finds the writer's groups whose members hold a partition without ever committing there. Where they resume after a
- * failover depends on a setting that no broker is told. Reviewed by one thread.
+ * Finds the writer's groups whose members hold a partition without ever committing there. A failover has no
+ * recent place to send them to. Reviewed by one thread.
  */
 final class Unplaced {
     /** Twice the default interval of automatic commits. A partition counts once two reviews in a row have found it. */
@@ -41,7 +41,7 @@ final class Unplaced {
         ledger.copy(ledger.names()).forEach((name, group) -> {
             for (Slot slot :
                     Memberships.read(group.membership(), coordinator.topics()).assigned()) {
-                if (link.coversGroup(name)
+                if (coordinator.owns(name)
                         && link.coversTopic(slot.topic())
                         && !group.offsets().containsKey(slot)) {
                     now.add(new Held(name, slot));

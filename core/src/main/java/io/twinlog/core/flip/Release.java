@@ -1,12 +1,20 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.groups.ReleaseOffsets;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Positions;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 
 /**
  * Ends the copies of the topics that leave a link, with the cut of a failover. No marker will reach them any more, so
@@ -27,10 +35,27 @@ final class Release {
     CompletableFuture<?> run(Change change) {
         return Rejoin.endOwnGeneration(job)
                 .thenCompose(ended -> job.phase("release", "cutting the copies that leave the link", this::cutRest))
+                .thenCompose(cut ->
+                        job.phase("release_offsets", "lowering the groups' offsets to the cuts", this::releaseOffsets))
                 .thenCompose(cut -> change.kind() == Change.Kind.DELETE
                         ? job.retry(() -> Logbook.remove(
                                 job.site, link, archive, "The link was deleted by " + change.orderedBy() + "."))
                         : job.commit(Transitions.released(link, change)).thenApply(stored -> Done.DONE));
+    }
+
+    /** Every coordinator must do it now, since the cuts go with the link. A broker of an earlier release cannot. */
+    private CompletableFuture<Done> releaseOffsets() {
+        ReleaseOffsets step = new ReleaseOffsets(link.at(), new Positions(Map.copyOf(found.cuts)));
+        AtomicBoolean unsupported = new AtomicBoolean();
+        IntFunction<CompletableFuture<Steps.Coordinated>> ask = id -> job.site
+                .call(new Address.Broker(id), step, Site.LONG)
+                .whenComplete((answer, failure) -> unsupported.compareAndSet(
+                        false, failure != null && Futures.cause(failure) instanceof Unsupported));
+        return Rounds.coordinators(job.site, ask, names -> {})
+                .get()
+                .exceptionallyCompose(failure -> unsupported.get()
+                        ? CompletableFuture.completedFuture(Done.DONE)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Done> cutRest() {

@@ -152,6 +152,10 @@ public final class GroupLedger<R> {
         return names;
     }
 
+    public Set<Slot> slots(String group) {
+        return Set.copyOf(offsets.getOrDefault(group, Map.of()).keySet());
+    }
+
     public @Nullable Commit offset(String group, Slot slot) {
         Written written = offsets.getOrDefault(group, Map.of()).get(slot);
         return written == null ? null : written.commit();

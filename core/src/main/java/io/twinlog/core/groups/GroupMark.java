@@ -8,8 +8,11 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Malformed;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writer true: the groups are settled, and this cluster's own; false: they were replaced by the writer's
  * @param failover the latest failover on either cluster; null if there was none
+ * @param patterns on a standby, a digest of the links' patterns under which it last made a whole copy
  */
 public record GroupMark(
-        boolean writer, int generation, @Nullable Failover failover) {
+        boolean writer,
+        int generation,
+        @Nullable Failover failover,
+        @Nullable String patterns) {
     /** The mark's place among the offsets of {@link #group}. */
     public static final Slot SLOT = new Slot("mark", 0);
 
@@ -42,6 +49,18 @@ public record GroupMark(
         public boolean isRecent(long nowMillis) {
             return nowMillis - wallMillis < RECENT.toMillis();
         }
+    }
+
+    public GroupMark(boolean writer, int generation, @Nullable Failover failover) {
+        this(writer, generation, failover, null);
+    }
+
+    /** Of all the links, since one's patterns decide which groups are left to the next. */
+    public static String patternsOf(List<LinkSpec> links) {
+        String text = links.stream()
+                .map(link -> Json.write(link.groups()) + Json.write(link.topics()))
+                .collect(Collectors.joining());
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
     }
 
     public static String group(LinkSpec link) {

@@ -21,7 +21,11 @@ public record Note(Kind kind, String group, Slot subject) {
         /** One of its members has come over from the old writer. */
         RETURNED,
         /** That member has yet to take its position from this cluster. */
-        DISMISSED;
+        DISMISSED,
+        /** It is the other cluster's own group, and nobody has committed in it here. */
+        GUEST,
+        /** The writer deleted offsets of this share group, of which this cluster has state from when it last wrote. */
+        OUTLIVED;
 
         private final String prefix = name().toLowerCase(Locale.ROOT) + ":";
     }
@@ -30,8 +34,9 @@ public record Note(Kind kind, String group, Slot subject) {
         return new Note(Kind.START, group, slot);
     }
 
-    public static Note returned(String group) {
-        return new Note(Kind.RETURNED, group, new Slot("", 0));
+    /** For the kinds that are about a whole group. */
+    public static Note on(Kind kind, String group) {
+        return new Note(kind, group, new Slot("", 0));
     }
 
     public static Note dismissed(String group, String memberId) {

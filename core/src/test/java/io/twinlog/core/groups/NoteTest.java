@@ -12,7 +12,9 @@ class NoteTest {
     @Test
     void aNoteSurvivesAnyName() {
         for (Note note : List.of(
-                Note.start("start:a:b", new Slot("orders", 3)), Note.returned(":"), Note.dismissed("g", "a:b"))) {
+                Note.start("start:a:b", new Slot("orders", 3)),
+                Note.on(Note.Kind.RETURNED, ":"),
+                Note.dismissed("g", "a:b"))) {
             assertThat(Note.of(note.stored())).isEqualTo(note);
         }
         assertThat(Note.of(GroupMark.SLOT)).isNull();

@@ -1,0 +1,58 @@
+"""One partition of two has no leader on the standby at a failover, and stays closed. The group's offset there is past the
+cut to come. A Java member must read the open partition and commit, and the admin client must not say that the group has no
+offset in the closed one. Once that opens, the member must skip nothing there."""
+
+from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import NewTopic
+
+from lib import QUIET, Java, Short, admin, main, missing, named, need, pair, until, write
+from polling import stored
+
+
+def check():
+    with pair("--combined", brokers=2) as p:
+        east, west = admin(p.east), admin(p.west)
+        east.create_topics([NewTopic("t", 2, 1)])["t"].result(30)
+        until(lambda: "t" in west.list_topics(timeout=30).topics, "the topic on the standby")
+        placed = {each.replicas[0]: index for index, each in west.list_topics("t", 30).topics["t"].partitions.items()}
+        need(len(placed) == 2, "inconclusive: both partitions are on one broker")
+        opened, closed = placed[201], placed[202]
+        for index in (0, 1):
+            write(p.east, "t", named("old", 0, 100), index)
+        consumer = Consumer({"bootstrap.servers": p.east, "group.id": "g", **QUIET})
+        offsets = [TopicPartition("t", opened, 100), TopicPartition("t", closed, 130)]
+        consumer.commit(offsets=offsets, asynchronous=False)
+        p.settle()
+        until(lambda: stored(p.west, "g", "t", closed) == 130, "the commit on the standby")
+        alive = f"127.0.0.1:{p.layout['clusters']['west']['brokers'][0]['ports']['DIRECT']}"
+        p.act("stop", "west/202")
+        report, _ = p.fail_over()
+        need(report["pending"], "inconclusive: no partition stayed closed")
+
+        tool = Java(p, "tool", "Offsets", alive)
+        until(lambda: tool.lines, "the admin client's answer", 120)
+        write(alive, "t", named("new", 0, 100), opened)
+        member = Java(p, "member", "Reader", alive, "t", "group.id=g", "auto.commit.interval.ms=500")
+        until(lambda: "Adding newly assigned" in open(f"{p.folder}/member.log").read(), "the member joins", 120)
+        try:
+            until(lambda: stored(alive, "g", "t", opened) == 200, "a commit in the open partition")
+        except Short:
+            raise Short(
+                f"the member is held up, with {len(member.lines)} lines; the admin client: {tool.lines}"
+            ) from None
+        need(tool.lines == ["failed"], f"the admin client listed only {tool.lines}")
+
+        member.tell("hold")
+        until(lambda: "holding" in member.lines, "the member is busy")
+        p.act("start", "west/202")
+        late = named("late", 0, 100)
+        write(p.west, "t", late, closed)
+        need(stored(p.west, "g", "t", closed) == 100, "the member's commits kept its offset past the cut")
+        member.tell("go")
+        until(lambda: late[-1] in member.lines, "the member reads the other partition")
+        gone = missing(late, member.lines)
+        need(not gone, gone)
+        return "the closed partition held up no other"
+
+
+main(check)

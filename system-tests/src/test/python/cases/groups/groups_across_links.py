@@ -1,0 +1,67 @@
+"""Groups read a topic of the link "us", whose mirror is behind when east dies. Its failover comes last. After the rejoin and
+the failback no offset may lie past its cut, whether the group is in another link or in none. And a group whose name both
+links match belongs to "eu", so its commits must stand while "us" has the other writer."""
+
+import time
+
+from confluent_kafka import Consumer, TopicPartition
+
+from lib import QUIET, attempt, main, named, need, pair, read, until, write
+from linking import await_ready, commit, create_topics, link
+from polling import stored
+
+
+def check():
+    with pair("--combined", "--no-link") as p:
+        create_topics(p, "eu.pay", "us.pay")
+        link(p, "eu", "--topics", r"eu\..*", "--groups", r"eu\..*")
+        link(p, "us", "--topics", r"us\..*", "--groups", r".*\.report")
+        write(p.east, "eu.pay", named("r", 0, 300))
+        write(p.east, "us.pay", named("kept", 0, 800))
+        await_ready(p.west, "eu", "us")
+        until(lambda: len(read(p.west, "us.pay")) == 800, "the records on the standby")
+        p.command("link pause", p.east, "--link", "us")
+
+        def is_behind():
+            write(p.east, "us.pay", named("lost", 0, 100))
+            time.sleep(1)
+            return len(read(p.west, "us.pay")) < len(read(p.east, "us.pay"))
+
+        until(is_behind, "the pause")
+        end = len(read(p.east, "us.pay"))
+        for group in ("eu.fraud", "unlinked"):
+            commit(p.east, group, "us.pay", end)
+        until(lambda: stored(p.west, "eu.fraud", "us.pay") == end, "the commit on the standby")
+        p.act("kill", "east")
+        p.command("failover", p.west, "--link", "eu")
+        cut = p.command("failover", p.west, "--link", "us")["partitions"][0]["cut_offset"]
+        need(cut < end, "inconclusive: nothing was lost")
+        write(p.west, "us.pay", named("new", 0, 1000))
+        attempt("link", "resume", "--bootstrap-server", p.west, "--link", "us")
+        p.act("start", "east")
+        for name in ("us", "eu"):
+            p.command("rejoin", p.east, "--link", name)
+        await_ready(p.east, "us", "eu")
+        p.command("switchover", p.east, "--link", "eu")
+        await_ready(p.west, "eu")
+
+        consumer = Consumer({"bootstrap.servers": p.east, "group.id": "eu.report", **QUIET})
+        consumer.committed([TopicPartition("eu.pay", 0)], 60)
+        served = set()
+        for offset in range(10, 301, 10):
+            consumer.commit(offsets=[TopicPartition("eu.pay", 0, offset)], asynchronous=False)
+            time.sleep(0.05)
+        for _ in range(60):
+            served.add(consumer.committed([TopicPartition("eu.pay", 0)], 60)[0].offset)
+            time.sleep(0.05)
+
+        p.command("switchover", p.east, "--link", "us")
+        offsets = {group: stored(p.east, group, "us.pay") for group in ("eu.fraud", "unlinked")}
+        need(
+            set(offsets.values()) == {cut} and served == {300},
+            f"with the cut at {cut}, the writer serves {offsets}; after a commit of 300 it served {sorted(served)}",
+        )
+        return "every offset is at the cut, and the commits stand"
+
+
+main(check)

@@ -1,0 +1,33 @@
+"""Links that a case makes itself, in a sandbox that was started with --no-link."""
+
+from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import NewTopic
+
+from lib import QUIET, admin, attempt, until
+
+
+def create_topics(p, *names):
+    tool = admin(p.east)
+    for made in tool.create_topics([NewTopic(name, 1, p.brokers) for name in names]).values():
+        made.result(30)
+
+
+def link(p, name, *more):
+    """From east to west."""
+    east, west = (p.layout["clusters"][cluster] for cluster in ("east", "west"))
+    addresses = ["--writer", east["peer"], "--standby", west["peer"]]
+    witness = ["--witness", east["witness_url"], "--standby-witness", west["witness_url"]]
+    p.command("link create", p.east, "--link", name, *addresses, *witness, *more)
+
+
+def await_ready(standby, *names):
+    for name in names:
+        until(lambda: attempt("check", "--link", name, "--bootstrap-server", standby).returncode == 0, f"{name} ready")
+
+
+def commit(servers, group, topic, offset):
+    """As a consumer that uses assign() does, without an epoch."""
+    consumer = Consumer({"bootstrap.servers": servers, "group.id": group, "enable.auto.commit": False, **QUIET})
+    consumer.committed([TopicPartition(topic, 0)], 60)
+    consumer.commit(offsets=[TopicPartition(topic, 0, offset)], asynchronous=False)
+    consumer.close()
