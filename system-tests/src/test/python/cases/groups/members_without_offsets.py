@@ -64,6 +64,8 @@ def check():
         for protocol in PROTOCOLS:
             group = f"lost-{protocol}"
             members[group], expected[group] = join(p, group, "orders", **{"group.protocol": protocol}), new
+        hasty = {"session.timeout.ms": 6000, "heartbeat.interval.ms": 500, "client.id": "hasty"}
+        members["timed-out"], expected["timed-out"] = join(p, "timed-out", "orders", **hasty), new
         members["earliest"] = join(p, "earliest", "orders", **{"auto.offset.reset": "earliest"})
         members["earliest"].hold()
         members["earliest"].seen.clear()
@@ -75,11 +77,14 @@ def check():
         for member in members.values():
             member.hold()
 
-        p.fail_over()
+        p.act("kill", "east")
+        # So that the shortest session runs out, and its member forgets its ID.
+        time.sleep(7)
+        p.command("failover", p.west)
         places = [("accounts", 1), ("alerts", 0), ("rates", 0), ("orders", 0)]
         for topic, partition in places:
             write(p.west, topic, new, partition)
-        later = join(p, "later", "orders", **{"client.id": "later"})
+        later = join(p, "later", "orders", **{"client.id": "later", "session.timeout.ms": 300000})
         # Longer than a heartbeat's interval, so that they wake to their dismissal and not to their buffers.
         time.sleep(8)
         for member in members.values():

@@ -88,6 +88,12 @@ final class Memberships {
         return members(group).mapToLong(Member::rebalanceTimeoutMs).reduce(Returns.WINDOW_MS, Math::max);
     }
 
+    /** Only the classic protocol's clients time their own sessions. */
+    static boolean mayHaveTimedOut(@Nullable Group group, long silenceMs) {
+        return group instanceof ClassicGroup classic
+                && classic.allMembers().stream().anyMatch(member -> member.sessionTimeoutMs() <= silenceMs);
+    }
+
     /** Rises with each new assignment. */
     static int epoch(@Nullable Group group) {
         if (group instanceof ClassicGroup classic) {

@@ -4,6 +4,8 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.Resets.Debt;
 import io.twinlog.agent.groups.Resets.End;
+import io.twinlog.agent.producers.SequenceGaps;
+import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
@@ -14,6 +16,7 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.OwedResets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.Start;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
@@ -47,6 +50,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Starts {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** A session may have begun that long before the outage. */
+    private static final long HEARTBEAT_MS = 5000;
 
     private final Broker broker;
     private final Coordinator.Finder coordinators;
@@ -99,23 +105,39 @@ final class Starts {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         OwedResets.Client client = Resets.client(request);
-        return coordinator
-                .submitIfNeeded((shard, records) -> {
+        return outageMs(request, view, link, slots)
+                .thenCompose(outageMs -> coordinator.submitIfNeeded((shard, records) -> {
                     closed.amend(shard, request, response, answer);
                     Returns.fetchedOffsets(shard, group, asked.memberId(), client.clientId(), records);
-                    Needs needs = needs(shard, group, client.clientId(), slots, records);
+                    Needs needs = needs(shard, group, client.clientId(), slots, outageMs, records);
                     // What it is owed, or is no longer refused, would not cross with it.
                     if (!shard.takesNotes()
                             && !(records.isEmpty() && needs.owed().isEmpty())) {
                         throw new NoAnswer("this cluster does not write");
                     }
                     return needs;
-                })
+                }))
                 .thenComposeAsync(
                         needs -> CompletableFuture.allOf(
                                 announce(client, request.context().connectionId + " " + group, needs),
                                 note(coordinator, needs)),
                         broker.threads().workers());
+    }
+
+    /**
+     * librdkafka forgets its member ID once it has gone a session without a coordinator, and then looks like a newcomer.
+     * Gives how long that may have been; 0 for other clients.
+     */
+    private CompletableFuture<Long> outageMs(Request request, LinkView view, Link link, List<Slot> slots) {
+        if (slots.isEmpty()
+                || !SequenceGaps.isLibrdkafka(request.context())
+                || view.cuts(link).filter(Cuts::lossy).isEmpty()) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        return broker.network()
+                .call(Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), TIMEOUT)
+                .handle((kept, failure) ->
+                        failure != null || kept.ageMs() == null ? Long.MAX_VALUE : kept.ageMs() + HEARTBEAT_MS);
     }
 
     static String name(LinkView view, OffsetFetchResponseTopics topic) {
@@ -138,8 +160,16 @@ final class Starts {
         return slots;
     }
 
-    private Needs needs(Shard shard, String group, String clientId, List<Slot> slots, List<CoordinatorRecord> records) {
+    private Needs needs(
+            Shard shard,
+            String group,
+            String clientId,
+            List<Slot> slots,
+            long outageMs,
+            List<CoordinatorRecord> records) {
         Group members = shard.group(group);
+        boolean returning = shard.notes().isYoungerThan(Note.on(Note.Kind.RETURNED, group), Returns.WINDOW_MS)
+                || (shard.recentFailover() != null && Memberships.mayHaveTimedOut(members, outageMs));
         Needs needs =
                 new Needs(shard.link().generation(), Memberships.epoch(members), new ArrayList<>(), new HashMap<>());
         for (Slot slot : Memberships.idsOf(members, clientId).isEmpty() ? List.<Slot>of() : slots) {
@@ -149,7 +179,7 @@ final class Starts {
             }
             Note note = Note.start(group, slot);
             Start known = shard.notes().start(group, slot);
-            Start owed = owed(shard, note, known, partition.topic());
+            Start owed = owed(shard, note, known, returning, partition.topic());
             if (owed != null) {
                 needs.owed().add(new Debt(partition, new OwedResets.Place(owed.generation(), owed.offset())));
                 if (known == null || known.state() == Start.State.HELD || known.state() == Start.State.OWED) {
@@ -168,7 +198,8 @@ final class Starts {
     }
 
     /** Where "latest" must lead a member that takes its position now; null for the log's end. */
-    private static @Nullable Start owed(Shard shard, Note note, @Nullable Start known, UUID topicId) {
+    private static @Nullable Start owed(
+            Shard shard, Note note, @Nullable Start known, boolean returning, UUID topicId) {
         GroupMark.Failover failover = shard.failover();
         if (failover == null) {
             return null;
@@ -176,9 +207,7 @@ final class Starts {
         long now = System.currentTimeMillis();
         Start atCut = Start.unknown(failover.generation(), topicId, now);
         if (known == null) {
-            return shard.notes().isYoungerThan(Note.on(Note.Kind.RETURNED, note.group()), Returns.WINDOW_MS)
-                    ? atCut
-                    : null;
+            return returning ? atCut : null;
         }
         return switch (known.state()) {
             case HELD -> failover.isRecent(now) && known.generation() < failover.generation() ? known : null;
