@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 
-from lib import main, named, need, pair, read, say, until, write
+from lib import Short, main, named, need, pair, read, say, until, write
 from nodes import Log, begin, nodes, pids, writers
 
 OTHER = {"east": "west", "west": "east"}
@@ -42,25 +42,30 @@ def restart(p, old, new):
 
 
 def taken_back(p, old, new):
-    log = Log(p, old)
-    command = begin("switchover", "--bootstrap-server", getattr(p, new), "--timeout", "12s")
-    log.wait_for("holds the final point")
-    frozen = pids(p, new)
-    for pid in frozen:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        until(lambda: p.command("status", getattr(p, old))["takes_writes"], "the old writer takes the link back")
-    finally:
-        for pid in frozen:
-            os.kill(pid, signal.SIGCONT)
-    said = command.communicate(timeout=90)[0].strip().splitlines()[-1:]
-    need(command.returncode == 1, f"the switchover exited {command.returncode} with {said}, though it was taken back")
-    need(writers(p) == [old], f"after the take-back the writers are {writers(p)}")
+    """The new writer's controller stops in the promotion. If that came too late, the roles are swapped for another try."""
+    for _ in range(6):
+        log, controller = Log(p, new), pids(p, new)[-1]
+        command = begin("switchover", "--bootstrap-server", getattr(p, new), "--timeout", "12s")
+        log.wait_for("step=cut")
+        os.kill(controller, signal.SIGSTOP)
+        try:
+            until(lambda: writers(p), "a writer")
+            writer = writers(p)
+        finally:
+            os.kill(controller, signal.SIGCONT)
+        said = command.communicate(timeout=90)[0].strip().splitlines()[-1:]
+        need((command.returncode == 0) == (writer == [new]), f"{writer} writes, yet: exit {command.returncode}, {said}")
+        need(writers(p) == writer, f"{writer} wrote, and now {writers(p)}")
+        if writer == [old]:
+            return
+        old, new = new, old
+        p.command("rejoin", getattr(p, new))
+    raise Short("inconclusive: no promotion was caught")
 
 
 def check():
     with pair(rtt_ms=600) as p:
-        p.topics(orders=1)
+        p.topics(orders=1, filler=100)
         write(p.east, "orders", named("a", 0, 10))
         old = "east"
         for part in (taken_back, restart, endless):

@@ -16,14 +16,15 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to witnesses. No call blocks its caller. */
 public final class WitnessClient {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-
+    private final Map<URI, CallWindow> windows = new ConcurrentHashMap<>();
     private final Supplier<Map<String, String>> settings;
     private TlsWatcher.Loaded tls;
     private volatile HttpClient http;
@@ -45,22 +46,28 @@ public final class WitnessClient {
     }
 
     public <R> CompletableFuture<R> call(Address.Witness to, Call<R> call, Duration timeout) {
-        HttpRequest request = HttpRequest.newBuilder(callUri(to.url()))
-                .timeout(timeout)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(Packet.write(Envelope.of(call, timeout, null))))
-                .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).handle((response, failure) -> {
-            if (failure != null) {
-                throw new NoAnswer(
-                        Futures.cause(failure) instanceof ConnectException
-                                ? "cannot connect"
-                                : Futures.message(failure));
-            }
-            if (response.statusCode() != 200) {
-                throw new NoAnswer("something else answers there, with HTTP status " + response.statusCode());
-            }
-            return Packet.read(response.body(), Reply.class).open(call);
-        });
+        URI uri = callUri(to.url());
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Packet.write(Envelope.of(call, timeout, null))));
+        return windows.computeIfAbsent(uri, first -> new CallWindow())
+                .call(
+                        timeout,
+                        limit ->
+                                http.sendAsync(request.timeout(limit).build(), HttpResponse.BodyHandlers.ofByteArray()))
+                .handle((response, failure) -> {
+                    if (failure != null) {
+                        throw new NoAnswer(
+                                Futures.cause(failure) instanceof ConnectException
+                                        ? "cannot connect"
+                                        : Futures.cause(failure) instanceof TimeoutException
+                                                ? "request timed out"
+                                                : Futures.message(failure));
+                    }
+                    if (response.statusCode() != 200) {
+                        throw new NoAnswer("something else answers there, with HTTP status " + response.statusCode());
+                    }
+                    return Packet.read(response.body(), Reply.class).open(call);
+                });
     }
 
     static URI callUri(String url) {
@@ -71,8 +78,7 @@ public final class WitnessClient {
     }
 
     private static HttpClient connect(@Nullable SSLContext tls) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         return (tls == null ? builder : builder.sslContext(tls)).build();
     }
 }

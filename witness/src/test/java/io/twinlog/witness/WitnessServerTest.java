@@ -18,7 +18,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +94,35 @@ class WitnessServerTest {
             for (Socket socket : idle) {
                 socket.close();
             }
+        }
+    }
+
+    @Test
+    void aWitnessThatIsBehindIsSentOneConnectionAtATime() throws IOException {
+        try (ServerSocket behind = new ServerSocket(0, 50, LOOPBACK.getAddress())) {
+            WitnessClient client = new WitnessClient(Map::of);
+            Address.Witness address = new Address.Witness("http://127.0.0.1:" + behind.getLocalPort());
+            for (int renewal = 0; renewal < 6; renewal++) {
+                assertThatThrownBy(() -> Futures.await(client.call(address, SEAL, Duration.ofMillis(100))))
+                        .isInstanceOf(NoAnswer.class)
+                        .hasMessageContaining("timed out");
+            }
+
+            behind.accept().close();
+            behind.setSoTimeout(200);
+            assertThatThrownBy(behind::accept).isInstanceOf(SocketTimeoutException.class);
+        }
+    }
+
+    @Test
+    void answersManyCallsThatAreMadeAtOnce() {
+        try (WitnessServer server = WitnessServer.start(LOOPBACK, Map::of)) {
+            WitnessClient client = new WitnessClient(Map::of);
+            var answers = IntStream.range(0, 200)
+                    .mapToObj(call -> client.call(new Address.Witness(server.url()), SEAL, Duration.ofSeconds(30)))
+                    .toList();
+
+            assertThat(Futures.await(Futures.all(answers))).hasSize(200);
         }
     }
 

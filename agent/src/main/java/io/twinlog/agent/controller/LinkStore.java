@@ -59,10 +59,13 @@ final class LinkStore {
             queuedRead = log.write("ReadLinks", batch -> {
                         List<Store.ReadLinks> calls = closeRead();
                         grantReads().read(log.links(), calls, System.nanoTime());
-                        return new Store.Links(log.links(), -1, ownGrants.read(log.links(), calls));
+                        return new Store.Links(log.links(), -1, ownGrants.read(log.links(), calls), epoch());
                     })
                     .thenApply(read -> new Store.Links(
-                            read.answer().links(), read.offset(), read.answer().alone()));
+                            read.answer().links(),
+                            read.offset(),
+                            read.answer().alone(),
+                            read.answer().controllerEpoch()));
         }
         return queuedRead.copy();
     }
@@ -72,8 +75,12 @@ final class LinkStore {
                 .thenApply(MetadataLog.Written::answer);
     }
 
+    private int epoch() {
+        return log.quorum().controller().curClaimEpoch();
+    }
+
     private GrantReads grantReads() {
-        if (grantReads.active(log.quorum().controller().curClaimEpoch(), System.nanoTime())) {
+        if (grantReads.active(epoch(), System.nanoTime())) {
             ownGrants.forget();
         }
         return grantReads;
@@ -212,7 +219,7 @@ final class LinkStore {
                     + " generations; move its data to new topics in a new link.");
         }
         if (current == null) {
-            deleted.checkIsNew(next);
+            deleted.checkIsNew(next, commit.controllerEpoch(), epoch());
         }
         if (current == null || !current.spec().topics().equals(next.spec().topics())) {
             LinkRules.checkOverlap(

@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.network.Request;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,13 @@ public final class ClosedCluster implements Component {
         interBroker = broker.server().config().interBrokerListenerName().value();
         EnumSet.complementOf(EnumSet.copyOf(ALWAYS_SERVED))
                 .forEach(api -> broker.requests().before(api, this::intercept));
+        // A client that names a cluster has this address from the writer. Kafka would tell it to drop all of its
+        // connections, also those to the writer, again and again.
+        broker.requests()
+                .before(
+                        ApiKeys.API_VERSIONS,
+                        request -> request.body(ApiVersionsRequest.class).data().clusterId() != null
+                                && intercept(request));
         passOn(Serving.OpenCluster.class, Access.OPERATE);
         passOn(Serving.AwaitLinks.class, Access.NODE);
     }

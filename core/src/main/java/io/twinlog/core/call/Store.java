@@ -1,6 +1,7 @@
 package io.twinlog.core.call;
 
 import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
@@ -27,10 +28,17 @@ public interface Store {
         }
     }
 
-    /** @param offset an image that has reached it holds all that was committed before the call; -1 if not known */
-    record Links(List<Link> links, long offset, @Nullable Set<UUID> alone) {
+    /**
+     * @param offset an image that has reached it holds all that was committed before the call; -1 if not known
+     * @param controllerEpoch null before release 0.3.1
+     */
+    record Links(
+            List<Link> links,
+            long offset,
+            @Nullable Set<UUID> alone,
+            @Nullable Integer controllerEpoch) {
         public Links(List<Link> links) {
-            this(links, -1, null);
+            this(links, -1, null, null);
         }
 
         /** Whether the cluster may grant a link's leases itself if its state says so. Before 0.3.0 it always could. */
@@ -47,14 +55,22 @@ public interface Store {
      *     with its attachments
      * @param attachments JSON by name, of any size; an empty string removes one
      * @param alone a ticket under which the cluster may from now on grant its own leases, until it restarts as a whole
+     * @param controllerEpoch of a creation, the only one in which it may be applied; see {@link DeletedLinks}
      */
     record CommitLink(
             LinkVersion expected,
             @Nullable Link next,
             Map<String, String> attachments,
-            @Nullable Ticket alone) implements Call<Committed> {
+            @Nullable Ticket alone,
+            @Nullable Integer controllerEpoch)
+            implements Call<Committed> {
+        public CommitLink(
+                LinkVersion expected, @Nullable Link next, Map<String, String> attachments, @Nullable Ticket alone) {
+            this(expected, next, attachments, alone, null);
+        }
+
         public CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments) {
-            this(expected, next, attachments, null);
+            this(expected, next, attachments, null, null);
         }
     }
 

@@ -57,7 +57,7 @@ final class Diagnosis {
             blocking(
                     "stalemate",
                     "Neither cluster writes, and neither will by itself. One may have been restored from a backup.",
-                    Stalemate.favours(link, other)
+                    contacts.isFitter(link, other)
                             ? "This one has the later copy: run 'twinlog failover' here."
                             : "The other one has the later copy: fail over there.");
             return;
@@ -72,7 +72,14 @@ final class Diagnosis {
                                 ? "Run 'twinlog rejoin' here."
                                 : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
             case REJOINING ->
-                blocking("joining", "This standby does not hold a whole copy yet.", "Wait for it to catch up.");
+                blocking(
+                        "joining",
+                        link.state().whole()
+                                ? "This standby is taking in a change of the link."
+                                : "This standby does not hold a whole copy yet.",
+                        link.state().whole()
+                                ? "Wait for that, and resume the link if it is paused. If the writer is lost, fail over here."
+                                : "Wait for it to catch up.");
             case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", "Wait for it to end.");
             case FOLLOWING -> {
                 if (!armed) {

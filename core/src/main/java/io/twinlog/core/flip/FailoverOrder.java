@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
@@ -68,14 +70,29 @@ final class FailoverOrder {
     private void checkPhase() {
         Link peer = contacts.livePeer();
         boolean stalemate = peer != null && Stalemate.between(link, peer);
-        if (peer != null && stalemate && !Stalemate.favours(link, peer)) {
+        if (peer != null && stalemate && !contacts.isFitter(link, peer)) {
             throw new Refusal("The other cluster has the later copy of link '" + link.name() + "'; fail over there.");
+        }
+        if (link.state().whole()) {
+            checkNotReleasing();
+            return;
         }
         boolean takesBack = link.state().justHandedOver()
                 || (link.phase() == Phase.DEPOSED && (peer == null || stalemate))
                 || (link.phase() == Phase.REJOINING && stalemate);
         if (!takesBack || call.dryRun()) {
             FlipOrders.checkStandby(link);
+        }
+    }
+
+    /** That needs no writer, and so ends by itself. */
+    private void checkNotReleasing() {
+        Change change = link.state().change();
+        if (change != null && change.kind() == Change.Kind.DELETE) {
+            throw new Refusal("Link '" + link.name() + "' is being deleted; its copies then open by themselves.");
+        }
+        if (change != null) {
+            throw new NoAnswer("this cluster first cuts the copies that leave link '" + link.name() + "'");
         }
     }
 
@@ -121,10 +138,10 @@ final class FailoverOrder {
     }
 
     private CompletableFuture<Boolean> peerLeads() {
-        return contacts.exchange(link, false)
-                .handle((news, failure) -> failure == null
-                        && news.link() != null
-                        && !(Stalemate.between(link, news.link()) && Stalemate.favours(link, news.link())));
+        return contacts.askUnlessDead(link, false)
+                .thenApply(news -> news.map(DriverCalls.News::link)
+                        .filter(peer -> !(Stalemate.between(link, peer) && contacts.isFitter(link, peer)))
+                        .isPresent());
     }
 
     private CompletableFuture<Done> writerIsSilent(boolean underWay, @Nullable Standing witness) {

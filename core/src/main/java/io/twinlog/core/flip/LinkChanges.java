@@ -169,31 +169,26 @@ final class LinkChanges {
         if (link.phase() == Phase.WRITING && pilots.contacts(link).writesAlone(link)) {
             return deleteAsWriter(link, orderedBy);
         }
-        return pilots.contacts(link)
-                .ask(link)
-                .handle((news, failure) -> {
-                    if (failure != null && !call.vouchPeerDead()) {
-                        throw Words.peerSilent(link, failure, "if it is gone for good, repeat with --vouch-peer-dead");
-                    }
-                    if (failure == null && news.link() == null && mayHaveBeenReplaced(link) && !call.vouchPeerDead()) {
-                        throw new Refusal(
-                                "The other cluster no longer has link '" + link.name()
-                                        + "', and may have taken over first, so deleting it here could give two writers;"
-                                        + " if no application writes these topics there, run 'twinlog link delete --vouch-peer-dead'.");
-                    }
-                    if (failure != null || news.link() == null) {
-                        return deleteAlone(
-                                link,
-                                orderedBy + (failure != null ? ", who vouched that the other cluster was dead" : ""));
-                    }
-                    return link.phase().mirrors()
-                            ? site.call(
-                                    Address.peer(link.spec()),
-                                    new DriverCalls.DeleteForPeer(link, orderedBy),
-                                    FORWARDED)
-                            : deleteAsWriter(link, orderedBy);
-                })
-                .thenCompose(deleted -> deleted);
+        Contacts contacts = pilots.contacts(link);
+        return contacts.askUnlessDead(link, true).thenCompose(news -> {
+            boolean dead = news.isEmpty();
+            if (dead && !call.vouchPeerDead()) {
+                throw Words.peerSilent(
+                        link, contacts.peerLine.error(), "if it is gone for good, repeat with --vouch-peer-dead");
+            }
+            if (news.map(DriverCalls.News::link).isPresent()) {
+                return link.phase().mirrors()
+                        ? site.call(
+                                Address.peer(link.spec()), new DriverCalls.DeleteForPeer(link, orderedBy), FORWARDED)
+                        : deleteAsWriter(link, orderedBy);
+            }
+            if (mayHaveBeenReplaced(link) && !call.vouchPeerDead()) {
+                throw new Refusal("The other cluster no longer has link '" + link.name()
+                        + "', and may have taken over first, so deleting it here could give two writers;"
+                        + " if no application writes these topics there, run 'twinlog link delete --vouch-peer-dead'.");
+            }
+            return deleteAlone(link, orderedBy + (dead ? ", who vouched that the other cluster was dead" : ""));
+        });
     }
 
     /** A standby gives its link up only at the writer's request, after a failover, or on an operator's word. */

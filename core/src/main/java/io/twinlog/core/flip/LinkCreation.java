@@ -101,7 +101,8 @@ final class LinkCreation {
         Steps.PrepareLink writer = new Steps.PrepareLink(fit.writerSpec(), true, fit.standby());
         return site.call(Address.peer(link.spec()), standby, Site.LONG.multipliedBy(2))
                 .thenCompose(prepared -> site.call(Address.DRIVER, writer, Site.LONG.multipliedBy(2)))
-                .thenCompose(prepared -> site.create(link, Logbook.note(site, link, "link-created", summary)))
+                .thenCompose(prepared -> site.create(
+                        link, Logbook.note(site, link, "link-created", summary), () -> completedFuture(Done.DONE)))
                 .thenCompose(stored -> awaitStandby(link));
     }
 

@@ -4,6 +4,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Uncompared;
 import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
@@ -84,6 +85,11 @@ final class Logbook {
         if (transactionsWait) {
             attachments.put(Unsettled.KEY, Json.write(new Unsettled(generation)));
         }
+        return this;
+    }
+
+    Logbook compared() {
+        attachments.put(Uncompared.KEY, "");
         return this;
     }
 

@@ -123,7 +123,9 @@ final class Rejoin {
     private CompletableFuture<Link> follow() {
         Order order = link.state().order();
         if (order == null || order.kind() != FlipReport.Kind.REJOIN) {
-            return job.commit(Transitions.follow(link));
+            return job.commit(
+                    Transitions.follow(link),
+                    () -> new Logbook(job.site, link).compared().attachments());
         }
         return job.retry(() -> job.site.onLoop(archive.events(link.name(), "truncation")))
                 .thenCompose(events -> {
@@ -136,6 +138,7 @@ final class Rejoin {
                             .thenCompose(slices -> job.commit(
                                     Transitions.follow(link),
                                     () -> new Logbook(job.site, link)
+                                            .compared()
                                             .report(report, slices)
                                             .attachments()));
                 });

@@ -8,8 +8,13 @@ import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.groups.ReleaseOffsets;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Uncompared;
+import io.twinlog.core.store.Json;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +45,21 @@ final class Release {
                 .thenCompose(cut -> change.kind() == Change.Kind.DELETE
                         ? job.retry(() -> Logbook.remove(
                                 job.site, link, archive, "The link was deleted by " + change.orderedBy() + "."))
-                        : job.commit(Transitions.released(link, change)).thenApply(stored -> Done.DONE));
+                        : job.commit(Transitions.released(link, change), this::uncompared)
+                                .thenApply(stored -> Done.DONE));
+    }
+
+    private Map<String, String> uncompared() {
+        List<NameFilter> earlier = new ArrayList<>(List.of(link.spec().topics()));
+        job.site
+                .cluster
+                .attachment(link.name(), Uncompared.KEY, Uncompared.class)
+                .filter(stored -> stored.isFor(link))
+                .ifPresent(stored -> earlier.addAll(stored.earlier()));
+        return Map.of(
+                Uncompared.KEY,
+                Json.write(new Uncompared(
+                        link.generation(), earlier.stream().distinct().toList())));
     }
 
     /** Every coordinator must do it now, since the cuts go with the link. A broker of an earlier release cannot. */

@@ -98,6 +98,12 @@ final class Specs {
                 alter.paused());
     }
 
+    /** Whether two sides' settings differ, but only in what changes without disarming. */
+    static boolean isTunedOtherwise(LinkSpec own, LinkSpec theirs) {
+        return sameMembers(own, theirs)
+                && !own.equals(seenFrom(theirs, own.peerClusterId(), own.peerBootstrap(), own.witness()));
+    }
+
     static boolean sameMembers(LinkSpec one, LinkSpec other) {
         return one.topics().equals(other.topics()) && one.groups().equals(other.groups());
     }

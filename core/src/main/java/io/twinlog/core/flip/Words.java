@@ -19,9 +19,9 @@ final class Words {
         return message.endsWith(".") ? message.substring(0, message.length() - 1) : message;
     }
 
-    static Refusal peerSilent(Link link, Throwable failure, String nextStep) {
-        return new Refusal("The other cluster of link '" + link.name() + "' does not answer (" + cause(failure) + "); "
-                + nextStep + ".");
+    static Refusal peerSilent(Link link, String cause, String nextStep) {
+        return new Refusal(
+                "The other cluster of link '" + link.name() + "' does not answer (" + cause + "); " + nextStep + ".");
     }
 
     static Refusal switchoverAbandoned(Link link) {

@@ -53,6 +53,13 @@ final class SimCluster {
 
     long controllerDownUntil;
     long promotingSince;
+
+    /** If set, what this cluster reaches under any witness's name. */
+    SimWitness strayWitness;
+
+    /** The last commit that was to create a link. */
+    Store.CommitLink creation;
+
     private final World world;
     private DeletedLinks deleted = new DeletedLinks();
     private final OwnGrants ownGrants = new OwnGrants();
@@ -93,6 +100,7 @@ final class SimCluster {
         deposed = image;
         deposedUntil = world.clock.millis() + 15_000;
         controllerEpoch++;
+        deleted = new DeletedLinks();
         controllerClock = new NodeClock(world);
         hasServedGrant = false;
     }
@@ -139,7 +147,7 @@ final class SimCluster {
                         link().state().arming(),
                         link().state().order()));
             }
-            return new Store.Links(links, image.offset(), stored ? null : alone);
+            return new Store.Links(links, image.offset(), stored ? null : alone, controllerEpoch);
         }
         if (call instanceof Store.CommitLink commit) {
             return commit(commit);
@@ -161,7 +169,8 @@ final class SimCluster {
         if (expected && commit.next() == null) {
             deleted.add(before);
         } else if (expected && before == null) {
-            deleted.checkIsNew(commit.next());
+            creation = commit;
+            deleted.checkIsNew(commit.next(), commit.controllerEpoch(), controllerEpoch);
             if (commit.next().state().localBand() < highestBand) {
                 throw new Refusal("The topics' leader epochs are above the link's band.");
             }

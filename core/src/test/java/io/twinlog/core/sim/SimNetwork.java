@@ -98,7 +98,7 @@ final class SimNetwork {
             return;
         }
         if (to instanceof Address.Witness address) {
-            SimWitness witness = world.witnesses.get(address.url());
+            SimWitness witness = own.strayWitness != null ? own.strayWitness : world.witnesses.get(address.url());
             between(own.id, witness.url, () -> {
                 if (witness.answers()) {
                     Object result = witness.serve(call);

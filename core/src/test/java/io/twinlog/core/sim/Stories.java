@@ -66,11 +66,15 @@ abstract class Stories {
 
     private void follow(SimCluster cluster, Operator.FollowFlip call, List<Object> outcome) {
         world.network.enter(cluster, call, (answer, failure) -> {
-            if (failure == null
+            boolean over = failure == null
                     ? ((Operator.Progress) answer).report() != null
-                    : Futures.cause(failure) instanceof Refusal) {
+                    : Futures.cause(failure) instanceof Refusal;
+            if (over && outcome.isEmpty()) {
                 outcome.add(failure == null ? answer : failure);
-            } else {
+            }
+        });
+        world.clock.after(500, () -> {
+            if (outcome.isEmpty()) {
                 follow(cluster, call, outcome);
             }
         });
