@@ -42,6 +42,7 @@ public final class ProducerNotes {
 
     private final Broker broker;
     private final Journal journal;
+    private final Reboots reboots;
     private final JournalSection<Producers> notes;
 
     private final Object gathering = new Object();
@@ -53,7 +54,8 @@ public final class ProducerNotes {
     /** To each broker of an old writer that rejoins. */
     record NoteProducers(LinkVersion link) implements Call<Done> {}
 
-    ProducerNotes(Broker broker, Journal journal) {
+    ProducerNotes(Broker broker, Journal journal, Reboots reboots) {
+        this.reboots = reboots;
         this.broker = broker;
         this.journal = journal;
         notes = journal.section(KEY, Producers.class);
@@ -89,10 +91,16 @@ public final class ProducerNotes {
         if (!applies(link) && !leavesDeposed(link)) {
             return;
         }
+        reboots.tend();
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());
         coordinators().forEach((index, partition) -> {
             if (partition.leader == broker.brokerId() && !noted.contains(index)) {
-                var note = new Producers(link.name(), link.generation(), index, producers(link, index, partition));
+                var note = new Producers(
+                        link.name(),
+                        link.generation(),
+                        index,
+                        producers(link, index, partition),
+                        broker.view().protocol() >= ProtocolVersion.FOURTH);
                 journal.put(key(note), note);
             }
         });

@@ -26,6 +26,7 @@ public final class RecordKeeper implements Component, History {
     private final Journal journal;
     private final Leftovers leftovers;
     private final QuarantineStore store;
+    private final Reboots reboots;
     private final SyncClock creation = new SyncClock("history and quarantine", System::nanoTime);
 
     public RecordKeeper(Broker broker) {
@@ -37,7 +38,8 @@ public final class RecordKeeper implements Component, History {
         leftovers = new Leftovers(broker, quarantine);
         new LogCalls(broker);
         broker.provide(History.class, this);
-        ProducerNotes producers = new ProducerNotes(broker, journal);
+        reboots = new Reboots(broker, journal);
+        ProducerNotes producers = new ProducerNotes(broker, journal, reboots);
         broker.provide(ProducerNotes.class, producers);
         store = new QuarantineStore(broker, quarantine, journal, leftovers, producers);
         broker.provide(Quarantine.class, store);
@@ -62,6 +64,8 @@ public final class RecordKeeper implements Component, History {
 
     @Override
     public void start() {
+        reboots.start();
+        broker.threads().repeat("reboots", Reboots.EVERY, reboots::tend);
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
         broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);

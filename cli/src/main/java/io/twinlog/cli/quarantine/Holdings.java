@@ -39,6 +39,7 @@ final class Holdings {
     private @Nullable List<Event> events;
     private @Nullable Pieces pieces;
     private final Map<List<Object>, Quarantined.Producer> producers = new HashMap<>();
+    private final Map<List<Object>, Map<Long, Integer>> lastCommitted = new HashMap<>();
     private @Nullable Map<Long, String> names;
     private @Nullable Map<List<Object>, Set<Truncation>> truncations;
 
@@ -188,7 +189,34 @@ final class Holdings {
     }
 
     RangeReader reader(Saved saved) {
-        return RangeReader.of(pieces(), saved, names());
+        return RangeReader.of(pieces(), saved, names(), lastCommitted(saved.link(), saved.generation()));
+    }
+
+    /**
+     * Whether an old writer's logs surely have every marker that it wrote. A coordinator begins no transaction before the
+     * last has its markers, so a producer's records without one are then all of its last transaction.
+     */
+    boolean hasAllMarkers(String name, int generation) {
+        List<Quarantined.Producers> noted = notedProducers(name, generation).toList();
+        return !noted.isEmpty()
+                && noted.stream().allMatch(Quarantined.Producers::seesPowerFailures)
+                && !lostTails(name, generation);
+    }
+
+    private Stream<Quarantined.Producers> notedProducers(String name, int generation) {
+        return notes().producers().stream().filter(note -> note.link().equals(name) && note.generation() == generation);
+    }
+
+    private synchronized Map<Long, Integer> lastCommitted(String name, int generation) {
+        return lastCommitted.computeIfAbsent(
+                List.of(name, generation),
+                first -> !hasAllMarkers(name, generation)
+                        ? Map.of()
+                        : notedProducers(name, generation)
+                                .flatMap(note -> note.producers().stream())
+                                .filter(Quarantined.Producer::committedUnnumbered)
+                                .collect(Collectors.toMap(
+                                        Quarantined.Producer::id, Quarantined.Producer::epoch, Math::max)));
     }
 
     void each(List<Saved> some, Output output, Consumer<RangeReader> action) {

@@ -139,28 +139,37 @@ final class LostTransactions {
         if (expired.contains(producer)) {
             return Optional.of("retention had removed records of its producer before they were saved");
         }
+        return tear(unit, holder.hasAllMarkers(unit.key.link(), unit.key.generation()))
+                .or(() -> unit.key.outcome().equals(LostRecord.OPEN)
+                        ? Optional.empty()
+                        : lostTail(
+                                unit,
+                                holder.producer(unit.key.link(), unit.key.generation(), producer),
+                                holder.lostTails(unit.key.link(), unit.key.generation())));
+    }
+
+    /** Whether records without a marker and records with one may be of the same transaction. */
+    Optional<String> tear(Unit unit, boolean hasAllMarkers) {
+        Unit committed = units.get(unit.key.with(LostRecord.COMMITTED));
+        boolean mayBeOne = committed != null
+                && units.containsKey(unit.key.with(LostRecord.OPEN))
+                && (committed.ownEpoch || !hasAllMarkers);
         if (unit.key.outcome().equals(LostRecord.OPEN)) {
-            Unit committed = units.get(unit.key.with(LostRecord.COMMITTED));
-            return units.containsKey(unit.key.with(LostRecord.ABORTED)) || (committed != null && committed.ownEpoch)
+            return mayBeOne || units.containsKey(unit.key.with(LostRecord.ABORTED))
                     ? Optional.of("it may have ended in another partition")
                     : Optional.empty();
         }
-        return lostTail(
-                unit,
-                holder.producer(unit.key.link(), unit.key.generation(), producer),
-                holder.lostTails(unit.key.link(), unit.key.generation()));
+        return mayBeOne
+                ? Optional.of("a partition has records of its producer's epoch without a marker, which may be its own")
+                : Optional.empty();
     }
 
     /** A log that has a later marker of the producer has all that the producer wrote before. */
     private Optional<String> lostTail(Unit unit, Quarantined.@Nullable Producer known, boolean logsLostTails) {
         int epoch = unit.key.producerEpoch();
-        if (units.containsKey(unit.key.with(LostRecord.OPEN))) {
-            return Optional.of(
-                    "a partition has records of its producer's epoch without a marker, which may be its own");
-        }
         if (!unit.ownEpoch && logsLostTails) {
             return Optional.of(
-                    "the old writer lost the end of some logs, and transaction version 1 does not show what was there");
+                    "the old writer may have lost the end of some logs, and transaction version 1 does not show what was there");
         }
         if (unit.ownEpoch && (known == null || (known.id() == unit.key.producerId() && known.epoch() <= epoch))) {
             return Optional.of("the old writer's coordinator had lost the list of its partitions");

@@ -31,6 +31,7 @@ final class RangeReader {
     private final Saved saved;
     private final LongFunction<byte[]> pieces;
     private final Map<Long, String> names;
+    private final Map<Long, Integer> lastCommitted;
     private @Nullable Map<Long, NavigableMap<Long, End>> markers;
 
     /**
@@ -44,20 +45,26 @@ final class RangeReader {
     }
 
     RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names) {
+        this(saved, pieces, names, Map.of());
+    }
+
+    /** @param lastCommitted the epoch of each version 1 producer whose records without a marker are known to have committed */
+    RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names, Map<Long, Integer> lastCommitted) {
+        this.lastCommitted = lastCommitted;
         this.saved = saved;
         this.pieces = pieces;
         this.names = names;
     }
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
-    static RangeReader of(Pieces source, Saved saved, Map<Long, String> names) {
+    static RangeReader of(Pieces source, Saved saved, Map<Long, String> names, Map<Long, Integer> lastCommitted) {
         LongFunction<byte[]> fetch = piece -> source.fetch(saved, piece);
         if (!isSmall(saved)) {
-            return new RangeReader(saved, fetch, names);
+            return new RangeReader(saved, fetch, names, lastCommitted);
         }
         Map<Long, byte[]> kept = new HashMap<>();
         piecesOf(saved).forEach(piece -> kept.put(piece, fetch.apply(piece)));
-        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)), names);
+        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)), names, lastCommitted);
     }
 
     private static boolean isSmall(Saved saved) {
@@ -113,9 +120,13 @@ final class RangeReader {
         if (marker != null) {
             return marker.getValue();
         }
+        if (saved.transactions() != null
+                && lastCommitted.getOrDefault(batch.producerId(), -1) == batch.producerEpoch()) {
+            return new End(LostRecord.COMMITTED, null, batch.producerEpoch());
+        }
         boolean decided =
                 saved.transactions() != null && saved.transactions().unmarked().contains(batch.producerId());
-        // Only transaction version 2 shows such a commit, and there each marker has the next epoch.
+        // In transaction version 2 each marker has the next epoch.
         return decided ? new End(LostRecord.COMMITTED, null, batch.producerEpoch() + 1) : End.NONE;
     }
 

@@ -63,6 +63,18 @@ class LostTransactionsTest {
         assertThat(survey.with(Set.of(LostRecord.COMMITTED))).singleElement().matches(unit -> unit.ownEpoch);
     }
 
+    @Test
+    void anOlderProtocolsPartWithoutAMarkerIsApartFromItsCommitsOnlyIfNoMarkerCanBeLost() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 0)));
+        survey.read(range("b", 100, data(10, 0)));
+
+        assertThat(survey.with(Set.of(LostRecord.COMMITTED, LostRecord.OPEN)))
+                .hasSize(2)
+                .allMatch(unit -> survey.tear(unit, false).isPresent())
+                .noneMatch(unit -> survey.tear(unit, true).isPresent());
+    }
+
     private static List<Map<String, Long>> committed(RangeReader... ranges) {
         LostTransactions survey = new LostTransactions();
         Stream.of(ranges).forEach(survey::read);

@@ -183,8 +183,13 @@ public interface Quarantined {
         }
     }
 
-    /** The transactional IDs of one coordinator, as an old writer noted them at its rejoin. */
-    record Producers(String link, int generation, int coordinator, List<Producer> producers) {}
+    /**
+     * The transactional IDs of one coordinator, as an old writer noted them at its rejoin.
+     *
+     * @param seesPowerFailures whether the history would show any that its brokers had, as from release 0.3.1
+     */
+    record Producers(
+            String link, int generation, int coordinator, List<Producer> producers, boolean seesPowerFailures) {}
 
     /**
      * @param epoch the latest that its coordinator knew of

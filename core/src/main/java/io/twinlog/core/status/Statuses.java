@@ -58,6 +58,14 @@ public final class Statuses {
                     "Run 'twinlog link resume'."));
         }
         problems.addAll(found.problems());
+        if (peerState != null && peer == null) {
+            // On the standby it blocks no more than a silent writer does.
+            problems.add(new Problem(
+                    "peer-slow",
+                    writerSide,
+                    "The other cluster did not report in time, so its problems are not known.",
+                    "Ask again, or run the command against that cluster."));
+        }
         FirstCopy.problem(found.figures()).ifPresent(problems::add);
         // While the other cluster is silent every sync fails, and the protocol has said why.
         if (peerState != null) {

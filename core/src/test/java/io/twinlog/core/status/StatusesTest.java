@@ -63,6 +63,12 @@ class StatusesTest {
     }
 
     @Test
+    void aStandbyThatDoesNotReportInTimeIsNotTakenForSound() {
+        assertThat(status(Phase.WRITING, Phase.FOLLOWING, NOTHING, null).problems())
+                .anyMatch(problem -> problem.blocking() && problem.code().equals("peer-slow"));
+    }
+
+    @Test
     void oneBrokersFailingSyncIsNotHiddenByTheOthers() {
         Findings merged =
                 Findings.merge(List.of(sync(5L, null), sync(Statuses.STALLED_MS + 1, "no leader"), sync(7L, null)));

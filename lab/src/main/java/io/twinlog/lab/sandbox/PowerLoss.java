@@ -26,6 +26,7 @@ final class PowerLoss {
     private static final Duration WRITE_BACK = Duration.ofSeconds(30);
 
     private static final String SYNCED = "recovery-point-offset-checkpoint";
+    private static final String BOOT = "twinlog-boot";
     private static final int CHECKPOINT_HEADER_LINES = 2;
 
     private PowerLoss() {}
@@ -34,6 +35,8 @@ final class PowerLoss {
     static Map<String, Long> strike(Node node, RandomGenerator random) {
         Map<String, Long> lostFrom = new HashMap<>();
         for (String logDir : node.logDirs()) {
+            // A machine that has lost power starts under a new boot ID, which the sandbox's machine does not.
+            Disk.io(() -> Files.writeString(Path.of(logDir, BOOT), "before the loss of power"));
             Map<String, Long> synced = syncedOffsets(Path.of(logDir, SYNCED));
             for (Path folder : list(Path.of(logDir))) {
                 String name = folder.getFileName().toString();

@@ -1,0 +1,175 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.mirror.Restores;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.store.Json;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices that a writer's broker went down with its machine, and so may have lost what it had not synced. Its logs need
+ * not show that, since all of it may lie beyond the cuts. If a failover follows, the rejoin puts it in the history.
+ */
+final class Reboots {
+    static final Duration EVERY = Duration.ofSeconds(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Reboots.class);
+    private static final String BOOT = "twinlog-boot";
+    private static final String UNSYNCED = "twinlog-unsynced";
+
+    private final Broker broker;
+    private final Journal journal;
+    private final List<Path> disks;
+    private final Map<UUID, Long> stamps = new HashMap<>();
+
+    /** @param stamps the links that may have lost records, each with its {@linkplain Restores stamp} at the next start */
+    record Unsynced(Map<UUID, Long> stamps) {}
+
+    Reboots(Broker broker, Journal journal) {
+        this.broker = broker;
+        this.journal = journal;
+        disks = broker.server().config().logDirs().stream().map(Path::of).toList();
+    }
+
+    /** Before Kafka loads the logs, which removes its sign of a clean stop. */
+    synchronized void start() {
+        String boot = bootId();
+        for (Path disk : disks) {
+            try {
+                if (Files.exists(disk.resolve(UNSYNCED))) {
+                    stamps.putAll(Json.read(Files.readString(disk.resolve(UNSYNCED)), Unsynced.class)
+                            .stamps());
+                }
+                if (wentDownWithItsMachine(disk, boot)) {
+                    suspectAll();
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot tell whether {} has lost power", disk, e);
+                suspectAll();
+            }
+        }
+        store();
+        disks.forEach(disk -> write(disk.resolve(BOOT), boot));
+    }
+
+    private static boolean wentDownWithItsMachine(Path disk, String boot) throws IOException {
+        if (!Files.isDirectory(disk) || Files.exists(disk.resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME))) {
+            return false;
+        }
+        if (Files.exists(disk.resolve(BOOT))) {
+            return !Files.readString(disk.resolve(BOOT)).equals(boot);
+        }
+        // An earlier release ran here, unless the disk is new.
+        return disk.resolve("recovery-point-offset-checkpoint").toFile().length() > 0;
+    }
+
+    private static String bootId() {
+        try {
+            return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+        } catch (IOException notLinux) {
+            return ProcessHandle.of(1)
+                    .flatMap(first -> first.info().startInstant())
+                    .map(Object::toString)
+                    .orElseGet(() -> UUID.randomUUID().toString());
+        }
+    }
+
+    private void suspectAll() {
+        broker.links().stream()
+                .filter(Reboots::holdsOnlyCopy)
+                .forEach(link -> stamps.put(link.spec().id(), Restores.stamp(broker.view(), link)));
+    }
+
+    private static boolean holdsOnlyCopy(Link link) {
+        return link.phase().writerSide() || rejoins(link);
+    }
+
+    private static boolean rejoins(Link link) {
+        Order order = link.state().order();
+        return order != null && order.kind() == FlipReport.Kind.REJOIN;
+    }
+
+    /** Blocks. Once its standby is back, a writer that went on has lost nothing that a failover must answer for. */
+    synchronized void tend() {
+        if (stamps.isEmpty()) {
+            return;
+        }
+        Set<UUID> open = new HashSet<>();
+        for (Link link : broker.links()) {
+            Long stamp = stamps.get(link.spec().id());
+            if (stamp != null && rejoins(link)) {
+                record(link);
+            } else if (stamp != null && holdsOnlyCopy(link) && Restores.stamp(broker.view(), link) <= stamp) {
+                open.add(link.spec().id());
+            }
+        }
+        if (stamps.keySet().retainAll(open)) {
+            store();
+        }
+    }
+
+    private void record(Link link) {
+        List<Suffix> partitions = new ArrayList<>();
+        for (TopicImage topic : broker.view().topics(link)) {
+            topic.partitions().forEach((index, partition) -> {
+                if (Replicas.contains(partition.replicas, broker.brokerId())) {
+                    partitions.add(new Suffix(topic.name(), index, 0, 0));
+                }
+            });
+        }
+        Event event = new Event(
+                "unsynced-" + link.spec().id() + "-" + link.generation() + "-" + broker.brokerId(),
+                System.currentTimeMillis(),
+                link.name(),
+                link.generation(),
+                "unsynced",
+                "Broker " + broker.brokerId() + " went down with its machine, so it may have lost the end of its logs.",
+                partitions,
+                null);
+        journal.put(RecordKeeper.key(event), event);
+    }
+
+    private void store() {
+        disks.forEach(disk -> write(disk.resolve(UNSYNCED), stamps.isEmpty() ? "" : Json.write(new Unsynced(stamps))));
+    }
+
+    /** Kafka finds a failed disk by itself. */
+    private static void write(Path file, String text) {
+        try {
+            if (text.isEmpty()) {
+                Files.deleteIfExists(file);
+                return;
+            }
+            Path next = file.resolveSibling(file.getFileName() + ".next");
+            Files.writeString(next, text);
+            try (FileChannel written = FileChannel.open(next, StandardOpenOption.WRITE)) {
+                written.force(true);
+            }
+            Utils.atomicMoveWithFallback(next, file);
+        } catch (IOException e) {
+            LOG.warn("Could not write {}", file, e);
+        }
+    }
+}

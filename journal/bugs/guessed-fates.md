@@ -1,0 +1,37 @@
+# `lost` and replay guessed what had become of a record
+
+IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, K18
+State: fixed
+Found by: a model testing `lost`, reports and replay, and one testing random load
+
+## How it showed
+
+`lost` said "complete, 0 gone" with 100 payments gone, and no replay put them back. Other runs wrote 100 to 20,000 payments twice, or left a compacted key with its
+older value.
+
+## Cause
+
+- A retry was known by key and value, and under `LogAppendTime` by nothing else.
+- The search ended at producers' timestamps, and did not notice that retention had removed what it looked for.
+- "Replayed" was a note on the holder. No failover voided it, and a purge, a restore or an overtaken replay erased it.
+- A copy was known only to its own range, so to any other it was a newer value.
+
+## Fix
+
+A copy carries its original's `Name`, and keeps it when it is lost and replayed in its turn. One scan of raw batches, from the cut to the end, decides
+each fate (`RangeReplay`, `Lookalikes`). Without evidence a record is doubtful, and only then does a note count, if only switchovers have followed it. Notes merge.
+A copy by 0.3.0 is known by its `twinlog.replay` header, offset and timestamp.
+
+The scan reads uncommitted and follows the markers itself, since a read-committed one would wait for every application's open transaction.
+
+One rule is a judgement: equal key, value, headers and producer's timestamp count as a retry even from another producer, since an application's own repeat looks
+so. Two payments that differ in nothing at all, across a failover, pass for one.
+
+## Test
+
+`cases/replay/fates.py`, `replays_across_failovers.py` and `cut_off_twins.py`. `RangeReplayTest` runs 1,000 seeded histories of payments, retries, failovers and replays.
+
+## Cost
+
+`lost` and `replay` read each affected partition to its end. A copy has a second header of about 100 bytes. Once retention has passed the cut, `lost` is incomplete
+and a replay needs `--write-doubtful`.
