@@ -85,7 +85,11 @@ final class AlterCommand extends ClusterCommand {
         List<String> changes = new ArrayList<>(found.changes());
         changes.addAll(SpecChanges.between(
                 now, policy.apply(cluster, before, true).link().spec()));
-        Preview preview = new Preview(changes, found.addedTopics(), found.droppedTopics(), found.inUse());
+        Preview preview =
+                new Preview(changes, found.addedTopics(), found.droppedTopics(), found.inUse(), found.discarded());
+        if (found.discarded() != null && !filters.discardDifferences) {
+            throw LinkChecks.wouldDiscard(found.discarded());
+        }
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
             output.result(json.put("dry_run", true), () -> text(now, preview));
@@ -130,7 +134,7 @@ final class AlterCommand extends ClusterCommand {
                     .filter(topic -> alter.topics() != null && !alter.topics().matches(topic.name()))
                     .map(topic -> "topic " + topic.name() + " may be in use")
                     .toList();
-            return new Preview(List.of(), List.of(), List.of(), unknown);
+            return new Preview(List.of(), List.of(), List.of(), unknown, null);
         }
     }
 
@@ -155,6 +159,11 @@ final class AlterCommand extends ClusterCommand {
         if (!preview.droppedTopics().isEmpty()) {
             text.append("  Would drop ")
                     .append(Text.some(preview.droppedTopics(), NAMES))
+                    .append(".\n");
+        }
+        if (preview.discarded() != null) {
+            text.append("  Would move to the standby's quarantine: ")
+                    .append(preview.discarded())
                     .append(".\n");
         }
         preview.inUse().stream()

@@ -47,6 +47,11 @@ final class FilterOptions {
     @Nullable
     List<String> followingListeners;
 
+    @Option(
+            names = "--discard-differences",
+            description = "Link topics although the standby has records that the writer lacks. They go to quarantine.")
+    boolean discardDifferences;
+
     NameFilter topics(NameFilter now) {
         return changed(now, topics, excludedTopics);
     }

@@ -112,7 +112,8 @@ final class LinkCommands {
                     filters.principals(NameFilter.ALL),
                     filters.followingListeners(List.of()),
                     dryRun,
-                    throttle));
+                    throttle,
+                    filters.discardDifferences));
             LinkInfo info = policy.apply(cluster, created, dryRun);
             if (!dryRun && (name != null || standbyName != null)) {
                 cluster.name(naming);

@@ -106,9 +106,9 @@ final class WitnessListener implements AsyncServerRequestHandler<Message<HttpReq
         trigger.submitResponse(response.build(), context);
     }
 
-    /** Closes the open connections too. */
+    /** Closes the open connections too, without a wait: one from a silent region would outlast the writer's lease. */
     @Override
     public void close() {
-        server.close(CloseMode.GRACEFUL);
+        server.close(CloseMode.IMMEDIATE);
     }
 }

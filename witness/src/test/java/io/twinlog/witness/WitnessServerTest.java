@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,6 +200,27 @@ class WitnessServerTest {
             Files.copy(dir.resolve("other.p12"), identity, StandardCopyOption.REPLACE_EXISTING);
             client.reload();
             assertThat(seal(client, server).boot()).isEqualTo(boot);
+        }
+    }
+
+    @Test
+    void aSilentConnectionDoesNotHoldUpARotation() throws IOException {
+        Path trusted = Files.copy(dir.resolve("trust-broker.p12"), dir.resolve("trust-silent.p12"));
+        SSLContext client = TlsWatcher.load(tls("broker", "witness"), null).context();
+        try (WitnessServer server = WitnessServer.start(LOOPBACK, () -> tls("witness", "silent"));
+                var silent = (SSLSocket) client.getSocketFactory()
+                        .createSocket(LOOPBACK.getAddress(), server.address().getPort())) {
+            silent.getOutputStream()
+                    .write("GET /health HTTP/1.1\r\nHost: witness\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(silent.getInputStream().read()).isPositive();
+            Files.copy(dir.resolve("trust-other.p12"), trusted, StandardCopyOption.REPLACE_EXISTING);
+
+            long began = System.nanoTime();
+            server.reload();
+
+            assertThat(Duration.ofNanos(System.nanoTime() - began))
+                    .as("less than a lease")
+                    .isLessThan(Duration.ofSeconds(4));
         }
     }
 

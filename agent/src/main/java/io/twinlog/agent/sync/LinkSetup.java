@@ -5,8 +5,10 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.agent.links.LinkGuards;
+import io.twinlog.agent.mirror.OwnRecords;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.EpochBands;
@@ -35,11 +37,13 @@ final class LinkSetup {
     private final Broker broker;
     private final LocalMetadata metadata;
     private final SharedProducers producers;
+    private final OwnRecords ownRecords;
 
     LinkSetup(Broker broker, LocalMetadata metadata, SharedProducers producers) {
         this.broker = broker;
         this.metadata = metadata;
         this.producers = producers;
+        ownRecords = new OwnRecords(broker);
         broker.calls()
                 .serveOnDriver(
                         Steps.InspectForLink.class, Access.NODE, (call, caller) -> inspect(call.spec(), call.writer()));
@@ -76,7 +80,16 @@ final class LinkSetup {
         Steps.Inspection inspection =
                 new Steps.Inspection(broker.clusterId(), highestBand(seen.view(), spec), topics, details);
         if (writer != null) {
-            checkAgainst(writer, inspection, seen.view().link(spec.name()));
+            // If this is a change of the link, its present topics are not in question.
+            Link altered = seen.view().link(spec.name());
+            List<LocalCluster.Topic> gained = topics.stream()
+                    .filter(topic -> altered == null || !altered.spec().coversTopic(topic.name()))
+                    .toList();
+            checkAgainst(writer, inspection, gained);
+            List<String> own = ownRecords.in(spec, gained, writer.topics());
+            if (!own.isEmpty()) {
+                details.put(LinkChecks.DISCARDED, Names.some(own));
+            }
         }
         return inspection;
     }
@@ -85,8 +98,9 @@ final class LinkSetup {
         AgentFeature.checkEveryNode(image.cluster().brokers().values(), broker.controllers(image));
     }
 
-    /** @param altered the link as it is, if this is a change of it: its present topics are not in question */
-    private static void checkAgainst(Steps.Inspection writer, Steps.Inspection standby, @Nullable Link altered) {
+    /** @param gained the standby's topics that the link does not cover yet */
+    private static void checkAgainst(
+            Steps.Inspection writer, Steps.Inspection standby, List<LocalCluster.Topic> gained) {
         if (writer.clusterId().equals(standby.clusterId())) {
             throw new Refusal("Both addresses lead to cluster " + writer.clusterId()
                     + "; give the address of another cluster as the standby.");
@@ -102,11 +116,7 @@ final class LinkSetup {
                     Integer.parseInt(writer.details().get(shadow.sourceTopic())),
                     Integer.parseInt(standby.details().get(shadow.sourceTopic())));
         }
-        LinkRules.checkConflicts(
-                writer.topics(),
-                standby.topics().stream()
-                        .filter(topic -> altered == null || !altered.spec().coversTopic(topic.name()))
-                        .toList());
+        LinkRules.checkConflicts(writer.topics(), gained);
     }
 
     /** A new link starts above the transaction log too. One that exists shares that log with links that flip more often. */

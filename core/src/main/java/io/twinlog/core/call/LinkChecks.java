@@ -1,11 +1,22 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that find out whether a link, or a change of it, would do harm. None changes anything. */
 public interface LinkChecks {
+    /** In the details of a standby's inspection: its records that the writer lacks, and that linking would truncate. */
+    String DISCARDED = "discarded";
+
+    static Refusal wouldDiscard(String records) {
+        return new Refusal(
+                "Nothing was changed, since the standby has records that the writer lacks: " + records
+                        + ". Link these topics from the cluster that has them, or add --discard-differences to move them to quarantine.");
+    }
+
     /** From the command line: runs every check of an alteration. */
     record PreviewAlter(Operator.AlterLink alter) implements Call<Preview> {}
 
@@ -15,8 +26,14 @@ public interface LinkChecks {
     /**
      * @param changes each setting that would change, in words
      * @param inUse why applications would suffer from what the link would drop
+     * @param discarded see {@link #DISCARDED}; null if there are none
      */
-    record Preview(List<String> changes, List<String> addedTopics, List<String> droppedTopics, List<String> inUse) {}
+    record Preview(
+            List<String> changes,
+            List<String> addedTopics,
+            List<String> droppedTopics,
+            List<String> inUse,
+            @Nullable String discarded) {}
 
     /** To each of the writer's brokers: which of the topics and groups that the new settings drop are in use there. */
     record FindUse(LinkSpec now, LinkSpec next) implements Call<Use> {}

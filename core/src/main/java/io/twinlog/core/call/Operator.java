@@ -32,7 +32,8 @@ public interface Operator {
             NameFilter principals,
             List<String> followingListeners,
             boolean dryRun,
-            long throttleBytesPerSecond)
+            long throttleBytesPerSecond,
+            boolean discardDifferences)
             implements Call<LinkInfo> {}
 
     record LinkInfo(Link link, List<LocalCluster.Topic> topics) {}

@@ -49,12 +49,13 @@ final class AlterPreview {
                         SpecChanges.between(link.spec(), next),
                         found.addedTopics(),
                         found.droppedTopics(),
-                        found.inUse()));
+                        found.inUse(),
+                        found.discarded()));
     }
 
     private CompletableFuture<Preview> shared(Link link, Operator.AlterLink call) {
         if (!LinkChanges.isShared(link, call)) {
-            return completedFuture(new Preview(List.of(), List.of(), List.of(), List.of()));
+            return completedFuture(new Preview(List.of(), List.of(), List.of(), List.of(), null));
         }
         if (!link.phase().mirrors()) {
             return asWriter(link, call);
@@ -82,7 +83,13 @@ final class AlterPreview {
                 if (!dropped.isEmpty()) {
                     inUse.addAll(0, hazards(link, next, dropped.size() == now.size() && added.isEmpty()));
                 }
-                return new Preview(List.of(), added, dropped, inUse);
+                return new Preview(
+                        List.of(),
+                        added,
+                        dropped,
+                        inUse,
+                        fit.map(both -> both.standby().details().get(LinkChecks.DISCARDED))
+                                .orElse(null));
             });
         });
     }

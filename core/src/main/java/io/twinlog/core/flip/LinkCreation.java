@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
@@ -70,6 +71,10 @@ final class LinkCreation {
                             + 1;
                     if (generation >= EpochBands.LAST_GENERATION) {
                         throw new Refusal("These topics have used up their leader epochs; copy them into new topics.");
+                    }
+                    String discarded = fit.standby().details().get(LinkChecks.DISCARDED);
+                    if (discarded != null && !call.discardDifferences()) {
+                        throw LinkChecks.wouldDiscard(discarded);
                     }
                     Change offer = new Change(Change.Kind.CREATE, fit.standbySpec(), call.standbyWitness(), orderedBy);
                     Link link = Transitions.createWriter(fit.writerSpec(), generation, offer);

@@ -124,7 +124,9 @@ final class SimOperator {
             String url = World.FIRST_WITNESS;
             NameFilter all = NameFilter.ALL;
             List<String> peer = List.of("peer");
-            send(cluster, new Operator.CreateLink(LINK, peer, peer, url, url, all, all, all, List.of(), false, 0));
+            send(
+                    cluster,
+                    new Operator.CreateLink(LINK, peer, peer, url, url, all, all, all, List.of(), false, 0, false));
         }
     }
 
