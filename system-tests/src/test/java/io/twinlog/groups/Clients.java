@@ -144,9 +144,8 @@ record Clients(Sandbox sandbox, String bootstrap) {
         }
     }
 
-    static KafkaConnection asLibrdkafka(KafkaConnection connection) {
-        var hello =
-                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2");
+    static KafkaConnection as(String software, KafkaConnection connection) {
+        var hello = new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("2");
         connection.exchange(new ApiVersionsRequest(hello, (short) 3), LIMIT);
         return connection;
     }

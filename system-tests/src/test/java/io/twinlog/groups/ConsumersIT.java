@@ -145,7 +145,7 @@ class ConsumersIT {
             poll(consumer, 50);
             assertThat(consumer.assignment()).containsExactly(FOREIGN);
         }
-        try (KafkaConnection other = Clients.asLibrdkafka(connect(WEST, Node.DIRECT))) {
+        try (KafkaConnection other = Clients.as("librdkafka", connect(WEST, Node.DIRECT))) {
             assertThat(((MetadataResponse) other.exchange(
                                     MetadataRequest.Builder.allTopics().build(), LIMIT))
                             .data()

@@ -280,7 +280,7 @@ class GroupsIT {
                 .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
                         .setLeaderEpoch(epochBeforeFailover))));
         var check = OffsetsForLeaderEpochRequest.Builder.forConsumer(topics).build();
-        try (KafkaConnection librdkafka = Clients.asLibrdkafka(connectToLeader(LOSSY));
+        try (KafkaConnection librdkafka = Clients.as("librdkafka", connectToLeader(LOSSY));
                 KafkaConnection other = connectToLeader(LOSSY)) {
             long began = System.nanoTime();
             assertThat(librdkafka.exchange(check, Clients.LIMIT).errorCounts())

@@ -1,5 +1,6 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.agent.producers.SequenceGaps;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.Node;
@@ -14,21 +15,49 @@ import org.jspecify.annotations.Nullable;
 final class BrokerLists {
     /** Far from real IDs, and from those near the top that older Java clients give their coordinators. */
     private static final int ALIAS_OFFSET = 1_000_000_000;
+
+    private static final int ALIASES_PER_CLUSTER = 500_000_000;
     /** An ID that no list has. */
     static final int UNLISTED = ALIAS_OFFSET - 1;
 
+    /**
+     * The brokers of one cluster, to be listed beside those of its peer.
+     *
+     * @param alive otherwise they lose their real IDs, since a share consumer keeps its leader for as long as that is listed
+     */
+    record Others(List<Node> brokers, boolean alive, String clusterId, String peerClusterId) {
+        int alias(Node broker) {
+            return BrokerLists.alias(broker.id(), clusterId, peerClusterId);
+        }
+    }
+
     private BrokerLists() {}
+
+    /** The clusters have different aliases, so that none ever changes its address. */
+    static int alias(int id, String clusterId, String peerClusterId) {
+        return ALIAS_OFFSET
+                + (clusterId.compareTo(peerClusterId) < 0 ? 0 : ALIASES_PER_CLUSTER)
+                + id % ALIASES_PER_CLUSTER;
+    }
 
     /**
      * Adds the other cluster's brokers, as leaders of nothing. A client that knows them turns to them as soon as the
      * rest are gone; one that does not may wait five minutes before it tries its bootstrap servers again.
      */
-    static void addSpares(Request request, MetadataResponse response, List<Node> spares) {
+    static void addSpares(Request request, MetadataResponse response, Others spares) {
         if (!usesTopics(response) && isAdmin(request.header().clientId())) {
             return;
         }
-        for (Node spare : spares) {
-            add(response, response.data().brokers().find(spare.id()) == null ? spare.id() : alias(spare), spare);
+        var brokers = response.data().brokers();
+        List<MetadataResponseBroker> own = List.copyOf(brokers);
+        for (Node spare : spares.brokers()) {
+            add(response, spares.alive() && brokers.find(spare.id()) == null ? spare.id() : spares.alias(spare), spare);
+        }
+        if (SequenceGaps.isLibrdkafka(request.context())) {
+            // Given a new ID for an address, it keeps the socket. Given a new address for an ID, it closes it,
+            // and may report that all brokers are down. So the old writer's IDs must be freed first.
+            own.forEach(brokers::remove);
+            brokers.addAll(own);
         }
     }
 
@@ -36,15 +65,12 @@ final class BrokerLists {
      * Adds one broker of a cluster that does not answer. It may be back, and promoted, before the client asks again. Under
      * an alias the client has no socket to it, and so tries it only when it has no other.
      */
-    static void addLastResort(MetadataResponse response, List<Node> spares) {
+    static void addLastResort(MetadataResponse response, Others others) {
+        List<Node> spares = others.brokers();
         if (usesTopics(response) && !spares.isEmpty()) {
             Node spare = spares.get(ThreadLocalRandom.current().nextInt(spares.size()));
-            add(response, alias(spare), spare);
+            add(response, others.alias(spare), spare);
         }
-    }
-
-    private static int alias(Node spare) {
-        return ALIAS_OFFSET + spare.id() % ALIAS_OFFSET;
     }
 
     private static void add(MetadataResponse response, int id, Node spare) {

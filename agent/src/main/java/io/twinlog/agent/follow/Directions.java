@@ -35,9 +35,11 @@ import org.jspecify.annotations.Nullable;
 /** Answers for the other cluster, from the last view of it and under this cluster's copy of the client's ACLs. That copy may be stale, so only the writer refuses a linked name for good. */
 final class Directions {
     private final KafkaApis apis;
+    private final String clusterId;
     private final Dismissals dismissals;
 
-    Directions(KafkaApis apis, Dismissals dismissals) {
+    Directions(KafkaApis apis, String clusterId, Dismissals dismissals) {
+        this.clusterId = clusterId;
         this.apis = apis;
         this.dismissals = dismissals;
     }
@@ -102,8 +104,11 @@ final class Directions {
         boolean mayCreate = asked.allowAutoTopicCreation()
                 && topics.stream().anyMatch(topic -> topic.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         if (!mayCreate && !deferred) {
+            List<Node> own = apis.metadataCache().getAliveBrokerNodes(request.context().listenerName);
             BrokerLists.addSpares(
-                    request, response, apis.metadataCache().getAliveBrokerNodes(request.context().listenerName));
+                    request,
+                    response,
+                    new BrokerLists.Others(own, true, clusterId, link.spec().peerClusterId()));
         }
         return response;
     }

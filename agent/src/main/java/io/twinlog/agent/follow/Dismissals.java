@@ -29,6 +29,8 @@ import org.apache.kafka.network.Request;
 
 /** Turns clients away in the manner that makes each of them look for the writer. */
 final class Dismissals {
+    private static final String FRANZ_GO = "kgo";
+    private static final long TIME_TO_MOVE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MAX_CONNECTIONS = 100_000;
     private static final long SAME_VISIT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** The Java consumer repeats a refused Fetch with no pause. */
@@ -37,6 +39,7 @@ final class Dismissals {
     private final Requests requests;
     private final Loop loop;
     private final Recent<String, Long> refusedNanos = new Recent<>(MAX_CONNECTIONS);
+    private final Recent<String, Long> misledNanos = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Long> directedNanos = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Boolean> strangers = new Recent<>(MAX_CONNECTIONS);
 
@@ -59,6 +62,25 @@ final class Dismissals {
     /** Notes that a connection's client is given other brokers to try, and returns whether it was just before. */
     boolean directedAgain(Request request) {
         return again(directedNanos, request);
+    }
+
+    /**
+     * Notes a request for the writer, and returns whether such have come on its connection for longer than a client needs to
+     * move. It then takes this broker for the writer's.
+     */
+    boolean keepsComing(Request request, Kind kind) {
+        if (kind != Kind.LEADER && kind != Kind.COORDINATOR) {
+            return false;
+        }
+        String connection = request.context().connectionId;
+        long now = System.nanoTime();
+        Long last = refusedNanos.get(connection);
+        Long first = misledNanos.get(connection);
+        if (first == null || last == null || now - last >= SAME_VISIT_NANOS) {
+            misledNanos.put(connection, now);
+            return false;
+        }
+        return now - first > TIME_TO_MOVE_NANOS;
     }
 
     private static boolean again(Recent<String, Long> visits, Request request) {
@@ -101,8 +123,17 @@ final class Dismissals {
         return request.header().apiKey() == ApiKeys.OFFSET_FETCH && !SequenceGaps.isJava(request.context());
     }
 
+    /**
+     * franz-go takes a connection that closes before its first answer for a missing login, and if it had asked for metadata
+     * fails the records that wait. Told of no brokers, it goes back to its bootstrap servers.
+     */
     void hangUp(Request request) {
-        requests.apis().requestChannel().closeConnection(request, Map.of());
+        if (request.header().apiKey() == ApiKeys.METADATA
+                && FRANZ_GO.equals(request.context().clientInformation.softwareName())) {
+            requests.fail(request, Errors.LEADER_NOT_AVAILABLE.exception());
+        } else {
+            requests.apis().requestChannel().closeConnection(request, Map.of());
+        }
     }
 
     /** The writer's brokers list everything, so the standby's add nothing. */

@@ -5,11 +5,14 @@ import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Route;
+import io.twinlog.core.status.ClientSoftware;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -36,7 +39,7 @@ final class StaleCoordinators {
 
     AbstractResponse spoilSome(
             Request request, FindCoordinatorResponse answer, Link link, Route route, PeerLayout peer) {
-        boolean mayBeStale = route == Route.PEER
+        boolean mayBeStale = route.leadsToPeer()
                 || (route == Route.HERE && broker.view().cuts(link).isPresent());
         // Another library may dial anew for each look-up, and would then never get past the first.
         if (!mayBeStale
@@ -46,6 +49,11 @@ final class StaleCoordinators {
         }
         FindCoordinatorRequestData asked =
                 request.body(FindCoordinatorRequest.class).data();
+        ClientInformation software = request.context().clientInformation;
+        if (asked.keyType() == CoordinatorType.GROUP.id()
+                && new ClientSoftware(software.softwareName(), software.softwareVersion()).isOld()) {
+            return underAlias(answer, link, route);
+        }
         List<String> keys = asked.coordinatorKeys().isEmpty() ? List.of(asked.key()) : asked.coordinatorKeys();
         Visit visit = new Visit(request.context().connectionId, keys.hashCode(), link.generation(), route);
         int count = Objects.requireNonNullElse(lookups.get(visit), 0) + 1;
@@ -61,6 +69,22 @@ final class StaleCoordinators {
             answer.data().setNodeId(BrokerLists.UNLISTED);
         }
         answer.data().coordinators().forEach(each -> each.setNodeId(BrokerLists.UNLISTED));
+        return answer;
+    }
+
+    /**
+     * Before 2.10 it finds a broker by its address too, so it can be given an ID that changes with the cluster. The real one
+     * would make it close that ID's socket, if no metadata has come first, and kcat would exit.
+     */
+    private AbstractResponse underAlias(FindCoordinatorResponse answer, Link link, Route route) {
+        String own = broker.clusterId();
+        String peer = link.spec().peerClusterId();
+        IntUnaryOperator alias = id ->
+                id < 0 ? id : route.leadsToPeer() ? BrokerLists.alias(id, peer, own) : BrokerLists.alias(id, own, peer);
+        if (answer.data().coordinators().isEmpty()) {
+            answer.data().setNodeId(alias.applyAsInt(answer.data().nodeId()));
+        }
+        answer.data().coordinators().forEach(each -> each.setNodeId(alias.applyAsInt(each.nodeId())));
         return answer;
     }
 

@@ -52,8 +52,8 @@ final class Stranding {
             problems.add(new Problem(
                     "equal-node-ids",
                     false,
-                    "The clusters share node IDs, so at a flip a broker seems to change its address. Some clients move slowly, and kcat may exit.",
-                    "Give one cluster's brokers other IDs, or run kcat with -E."));
+                    "The clusters share node IDs, so at a flip a broker seems to change its address. Some clients move slowly.",
+                    "Give one cluster's brokers other IDs."));
         }
         int version = LocalLayouts.transactionVersion(broker.view().image());
         if (watch.peerAnswers() && watch.peer().transactionVersion != version) {

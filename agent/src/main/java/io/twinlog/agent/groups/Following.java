@@ -4,7 +4,6 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupLedger;
 import io.twinlog.core.groups.GroupMark;
-import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -37,7 +36,6 @@ final class Following {
     private long wroteNanos;
     private volatile List<String> conflicts = List.of();
     private volatile @Nullable Long currentNanos;
-    private volatile Set<Long> openProducers = Set.of();
 
     /** When any part changes, changes alone no longer say how the local groups differ from the writer's. */
     private record Basis(GroupLedger<CoordinatorRecord> ledger, List<LinkSpec> links, boolean whole) {}
@@ -55,10 +53,6 @@ final class Following {
 
     void step(Link link) {
         boolean atEnd = reader.read(link, POLL);
-        openProducers = reader.ledger().openOffsets().stream()
-                .filter(offset -> coordinator.owns(offset.group()))
-                .map(OpenOffset::producerId)
-                .collect(Collectors.toSet());
         if (reader.describes(generation)) {
             // Not before the new writer's mark: until it is promoted, it would mirror the dismissal.
             if (!dismissed) {
@@ -80,11 +74,6 @@ final class Following {
     /** Whether all groups have been replaced by those of this generation's writer, under the link's present patterns. */
     boolean hasReplaced(Link link) {
         return link.generation() == generation && link.spec().equals(replacedFor);
-    }
-
-    /** Whether the writer was last seen to hold open offsets of the producer. */
-    boolean isOpen(long producerId) {
-        return openProducers.contains(producerId);
     }
 
     int generation() {

@@ -6,6 +6,7 @@ import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -58,16 +59,22 @@ final class GroupAdvice {
     static final class Marker {
         @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
         static @Nullable CompletableFuture<Void> enter(
-                @Advice.Argument(0) TopicPartition partition, @Advice.Argument(1) long producerId) {
-            return GroupHooks.refuseMarker(partition, producerId);
+                @Advice.Argument(0) TopicPartition partition,
+                @Advice.Argument(1) long producerId,
+                @Advice.Argument(2) short producerEpoch,
+                @Advice.Argument(3) int coordinatorEpoch,
+                @Advice.Argument(4) TransactionResult result,
+                @Advice.Argument(5) short transactionVersion) {
+            return GroupHooks.marker(new EarlyMarkers.Marker(
+                    partition, producerId, producerEpoch, coordinatorEpoch, result, transactionVersion));
         }
 
         @Advice.OnMethodExit
         static void exit(
-                @Advice.Enter @Nullable CompletableFuture<Void> refusal,
+                @Advice.Enter @Nullable CompletableFuture<Void> taken,
                 @Advice.Return(readOnly = false) CompletableFuture<Void> written) {
-            if (refusal != null) {
-                written = refusal;
+            if (taken != null) {
+                written = taken;
             }
         }
     }

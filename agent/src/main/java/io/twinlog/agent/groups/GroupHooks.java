@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Broker;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -16,7 +15,6 @@ import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -79,11 +77,9 @@ public final class GroupHooks {
         return new CoordinatorResult<>(gate().mayExpire(shard, result.records()), result.isAtomic());
     }
 
-    /** Null if Kafka may write the marker. Its sender repeats a refused one. */
-    public static @Nullable CompletableFuture<Void> refuseMarker(TopicPartition partition, long producerId) {
-        return groups().mayAwaitOffsets(partition.partition(), producerId)
-                ? CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception())
-                : null;
+    /** Null if Kafka may write the marker. */
+    public static @Nullable CompletableFuture<Void> marker(EarlyMarkers.Marker marker) {
+        return groups().intercept(marker);
     }
 
     private static GroupGate gate() {

@@ -52,6 +52,7 @@ public final class Groups implements Component {
     private final GroupGate gate;
     private final ShareGroups shareGroups;
     private final Resets resets;
+    private final EarlyMarkers earlyMarkers;
     private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
 
     private record Key(UUID link, int index) {}
@@ -62,6 +63,7 @@ public final class Groups implements Component {
         Sessions.check();
         gate = new GroupGate(broker, this::coordinatorOf);
         resets = new Resets(broker);
+        earlyMarkers = new EarlyMarkers(broker);
         new Starts(broker, this::coordinatorOf);
         shareGroups = new ShareGroups(broker);
         LostReads.serve(broker);
@@ -87,11 +89,17 @@ public final class Groups implements Component {
         return gate;
     }
 
-    boolean mayAwaitOffsets(int index, long producerId) {
+    @Nullable
+    CompletableFuture<Void> intercept(EarlyMarkers.Marker marker) {
+        return earlyMarkers.intercept(
+                marker, () -> awaitsOffsets(marker.partition().partition()));
+    }
+
+    private boolean awaitsOffsets(int index) {
         LinkView view = broker.view();
         return view.links().stream().anyMatch(link -> {
             Keeper keeper = keepers.get(new Key(link.spec().id(), index));
-            return keeper == null || keeper.mayAwaitOffsets(view, producerId);
+            return keeper == null || keeper.awaitsOffsets(view);
         });
     }
 

@@ -25,4 +25,8 @@ public record Commit(Position position, String metadata, long timestampMs, long 
     public Commit loweredTo(Position end) {
         return new Commit(end, "", timestampMs, expiresMs, topicId);
     }
+
+    public Commit renewed(long nowMs) {
+        return new Commit(position, metadata, Math.max(timestampMs, nowMs), expiresMs, topicId);
+    }
 }

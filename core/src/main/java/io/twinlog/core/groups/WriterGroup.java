@@ -64,6 +64,8 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
         }
         boolean keepsMembers = !cuts.lossy() || (hasNowhereToResume() && !members.anyStatic());
         if (!keepsMembers) {
+            // Kafka expires the offsets of a group that it never saw with members by their own times.
+            kept.replaceAll((slot, commit) -> commit.renewed(nowMs));
             startEmptyPartitions(cuts, partitions, members, kept, nowMs);
         }
         return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost, keepsMembers);
@@ -81,10 +83,11 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
         }
     }
 
-    /** This group, with earlier offsets wherever it has none. */
+    /** This group, with the offsets that were copied earlier wherever it has none as new. */
     public WriterGroup<R> over(Map<Slot, Commit> earlier) {
         Map<Slot, Commit> all = new HashMap<>(earlier);
-        all.putAll(offsets);
+        offsets.forEach((slot, commit) ->
+                all.merge(slot, commit, (was, is) -> was.timestampMs() > is.timestampMs() ? was : is));
         return new WriterGroup<>(all, transactional, membership);
     }
 

@@ -123,6 +123,28 @@ class ClampTest {
                 .containsOnlyKeys(empty);
     }
 
+    @Test
+    void aFailoverStartsTheRetentionOfEveryOffsetAnew() {
+        var group = new WriterGroup<>(Map.of(new Slot("linked", 0), commit(5, EPOCH)), false, List.of());
+        long now = Long.MAX_VALUE / 2;
+
+        assertThat(group.cut(CUTS, slot -> true, (slot, id) -> CUT, NOBODY, now)
+                        .kept()
+                        .offsets()
+                        .values())
+                .extracting(Commit::timestampMs)
+                .containsExactly(now);
+    }
+
+    @Test
+    void aShadowThatIsNotWholeTakesNoOffsetBack() {
+        Slot slot = new Slot("linked", 0);
+        var shadows = new WriterGroup<>(Map.of(slot, commit(5, EPOCH)), true, List.of());
+        Commit copied = commit(9, EPOCH).renewed(Long.MAX_VALUE / 2);
+
+        assertThat(shadows.over(Map.of(slot, copied)).offsets()).containsEntry(slot, copied);
+    }
+
     private static WriterGroup.Cut<String> cut(
             Cuts cuts, boolean transactional, WriterGroup.Members members, Commit... commits) {
         Map<Slot, Commit> offsets = new HashMap<>();
