@@ -21,7 +21,7 @@ def has_member(tool, group):
 
 def check():
     with pair("--combined") as p:
-        p.topics(orders=1, late=1, ahead=1, **dict.fromkeys(DISMISSED | KEPT, 1))
+        p.topics(orders=1, late=1, ahead=1, backlog=1, **dict.fromkeys(DISMISSED | KEPT, 1))
         old, orders = named("old", 0, 10), named("order", 10, 110)
         write(p.east, "orders", old)
         write(p.east, "late", named("kept", 0, 10))
@@ -31,6 +31,9 @@ def check():
         for relay in [*dismissed, *kept, ahead]:
             relay.reaches("placed")
         write(p.east, "orders", orders, **{"linger.ms": 1000})
+
+        kept.append(Relay(p, "orders", "backlog", "classic"))
+        kept[-1].reaches("polled 0")
 
         joins = []
         pool = Consumer(
@@ -89,7 +92,7 @@ def check():
         for relay in [*dismissed, *kept, ahead]:
             relay.reaches("committed 110")
 
-        results = {group: read(p.west, group) for group in [*DISMISSED, *KEPT, "ahead"]}
+        results = {group: read(p.west, group) for group in [*DISMISSED, *KEPT, "backlog", "ahead"]}
         wrong = {group: missing(new if group == "ahead" else orders, seen) for group, seen in results.items()}
         wrong["pool"] = missing(new, resume(p.west, "pool", "late"))
         wrong = {group: gone for group, gone in wrong.items() if gone}

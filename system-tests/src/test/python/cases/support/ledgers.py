@@ -8,7 +8,8 @@ from contextlib import contextmanager
 
 from confluent_kafka import Producer
 
-from lib import JARS, QUIET, Java, committed, need, pair, read, until
+from lib import JARS, QUIET, Java, need, pair, read, until
+from polling import stored
 
 M2 = os.path.expanduser("~/.m2/repository/org")
 STREAMS = os.environ.get("STREAMS_JARS") or ":".join(
@@ -73,6 +74,6 @@ def await_balances(servers, name):
 def settled_balances(servers, name, seconds=70):
     """The balances once the application has committed the end of its input."""
     end = len(read(servers, "pay"))
-    until(lambda: committed(servers, name, "pay") == end, f"{name} has read every payment", seconds)
+    until(lambda: stored(servers, name, "pay") == end, f"{name} has read every payment", seconds)
     time.sleep(1)
     return balances(servers, name)

@@ -61,10 +61,12 @@ public final class Groups implements Component {
         this.broker = broker;
         Objects.requireNonNull(CoordinatorInternals.runtime(broker));
         Sessions.check();
-        gate = new GroupGate(broker, this::coordinatorOf);
+        // Before the gate, which must not see an answer that this turns into an error.
+ new Starts(broker, this::coordinatorOf);
+ gate = new GroupGate(broker, this::coordinatorOf);
         resets = new Resets(broker);
         earlyMarkers = new EarlyMarkers(broker);
-        new Starts(broker, this::coordinatorOf);
+        
         shareGroups = new ShareGroups(broker);
         LostReads.serve(broker);
         broker.requests().after(ApiKeys.METADATA, Patterns::narrowListing);

@@ -86,7 +86,7 @@ final class Notes {
         if (cuts.lossy()) {
             groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
             notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
-                    ? failedOver(cuts, note, Start.of(value), groups.get(note.group()))
+                    ? failedOver(Start.of(value), groups.get(note.group()))
                             .toCommit()
                     : value);
         }
@@ -107,15 +107,11 @@ final class Notes {
         }
     }
 
-    private static Start failedOver(
-            Cuts cuts, Note note, Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
+    private static Start failedOver(Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
         if (group == null || !Memberships.hasMembers(group.kept().membership())) {
             return start;
         }
-        Position cut = cuts.positions()
-                .get(new PartitionId(start.topicId(), note.subject().partition()));
-        return start.atMost(cut == null ? Long.MAX_VALUE : cut.offset())
-                .become(group.keepsMembers() ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
+return start.become(group.keepsMembers() ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
     }
 
     /** @param retentionMs how long a dismissed member's place is kept, as its offset would be */

@@ -45,6 +45,11 @@ final class Settlement {
     /** Returns the groups that had read lost records. */
     Set<String> run(Link link) {
         readToEnd(link);
+        if (cuts.lossy() && reader.isShortOfPoint(link)) {
+            LOG.warn(
+                    "An offsets shadow of link {} ends short of the recovery point, so its groups may repeat committed work",
+                    link.name());
+        }
         Set<String> rewound = new TreeSet<>();
         Set<String> guests = reader.guests();
         boolean described = reader.describes(cuts.generation() - 1);

@@ -100,9 +100,10 @@ final class StaleCommits {
         }
         Start start = present == null && request.byMember() ? shard.notes().start(request.group(), entry.slot()) : null;
         boolean kept = start != null && start.state() == Start.State.KEPT;
-        if (start != null && kept) {
+        if (kept) {
+ // What it made of any surviving record may be lost. Its start bounds nothing, since it may have begun at "earliest".
             Position cut = end(log, -1, unknown);
-            if (cut != null && start.mayCountLostWork(entry.position().offset(), cut.offset())) {
+            if (cut != null && Math.min(entry.position().offset(), cut.offset()) > 0) {
                 returns.dismissKept(shard, request.group());
                 throw stale();
             }

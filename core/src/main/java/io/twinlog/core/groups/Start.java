@@ -48,12 +48,4 @@ public record Start(long offset, int generation, State state, UUID topicId, long
         return new Start(offset, generation, next, topicId, nowMs);
     }
 
-    public Start atMost(long cut) {
-        return offset == UNKNOWN ? this : new Start(Math.min(offset, cut), generation, state, topicId, sinceMs);
-    }
-
-    /** Whether a commit counts records from before the cut, whose results may be lost. */
-    public boolean mayCountLostWork(long committed, long cut) {
-        return Math.min(committed, cut) > (offset == UNKNOWN ? 0 : offset);
-    }
 }

@@ -21,12 +21,4 @@ class NoteTest {
         assertThat(Start.of(AT_50.toCommit())).isEqualTo(AT_50);
     }
 
-    @Test
-    void onlyACommitOfRecordsBetweenTheStartAndTheCutCanCountLostWork() {
-        assertThat(AT_50.mayCountLostWork(51, 100)).isTrue();
-        assertThat(AT_50.mayCountLostWork(50, 100)).isFalse();
-        assertThat(AT_50.mayCountLostWork(200, 50)).isFalse();
-        assertThat(Start.unknown(1, AT_50.topicId(), 0).atMost(100).mayCountLostWork(1, 100))
-                .isTrue();
-    }
 }

@@ -1,0 +1,59 @@
+"""Two exactly-once pipelines have handled their inputs, and the recovery point covers them. The standby then loses the
+tail of its offsets shadow, as at a loss of power, and the writer dies. The coordinator of "a" still has the last offset, and
+that of "b" has lost it too. Each input must keep its one result."""
+
+import glob
+import os
+
+from confluent_kafka import Consumer, Producer, TopicPartition
+
+from lib import QUIET, attempt, main, named, need, pair, read, until, write
+from polling import stored
+
+INPUTS = 40
+
+
+def run_pipeline(servers, group):
+    settings = {"bootstrap.servers": servers, **QUIET}
+    consumer = Consumer({**settings, "group.id": group, "enable.auto.commit": False})
+    producer = Producer({**settings, "transactional.id": group})
+    producer.init_transactions(90)
+    for offset in range(INPUTS):
+        producer.begin_transaction()
+        producer.produce(group, f"v{offset}")
+        done = [TopicPartition("in", 0, offset + 1)]
+        producer.send_offsets_to_transaction(done, consumer.consumer_group_metadata(), 60)
+        producer.commit_transaction(60)
+    consumer.close()
+
+
+def lose_tail(p, topic, group):
+    """A name of one letter is its own hash."""
+    count = len(glob.glob(f"{p.folder}/west/**/__consumer_offsets-*", recursive=True))
+    [segment] = glob.glob(f"{p.folder}/west/**/{topic}-{ord(group) % count}/*.log", recursive=True)
+    os.truncate(segment, os.path.getsize(segment) // 2)
+
+
+def check():
+    with pair("--combined") as p:
+        p.topics(**{"in": 1, "a": 1, "b": 1})
+        write(p.east, "in", named("v", 0, INPUTS))
+        p.settle()
+        for group in "ab":
+            run_pipeline(p.east, group)
+            until(lambda: stored(p.west, group, "in") == INPUTS == len(read(p.west, group)), "the standby has it all")
+        p.act("kill", "west")
+        p.act("kill", "east")
+        for group in "ab":
+            lose_tail(p, "__twinlog.*.offsets", group)
+        lose_tail(p, "__consumer_offsets", "b")
+        p.act("start", "west")
+        until(lambda: attempt("failover", "--bootstrap-server", p.west).returncode == 0, "the failover", 120)
+
+        need(stored(p.west, "a", "in") == INPUTS, "a short shadow took back an offset that the coordinator had")
+        offset = stored(p.west, "b", "in")
+        need(offset == INPUTS, f"{INPUTS - offset} inputs that have their results will be handled again")
+        return "each input keeps its one result"
+
+
+main(check, known="will be handled again")
