@@ -27,7 +27,7 @@ def check():
         disk = ledger(p, "disk", 1)
         table = ledger(p, "table", 1, "global=rates")
         state = f"{p.folder}/state-unpaid"
-        join = Java(p, "unpaid", "Unpaid", p.clients, state, "commit.interval.ms=1000", jars=f"{JARS}:{STREAMS}")
+        join = Java(p, "unpaid", "Unpaid", p.clients, state, jars=f"{JARS}:{STREAMS}")
         orders = named("order", 0, 50)
         send(p, "orders", orders)
         pay(p, 10)

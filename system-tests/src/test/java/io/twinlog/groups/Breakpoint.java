@@ -29,20 +29,14 @@ final class Breakpoint implements AutoCloseable {
         Objects.requireNonNull(arguments.get("pid"))
                 .setValue(Long.toString(sandbox.pid(node.name()).orElseThrow()));
         machine = connector.attach(arguments);
-        request = add(type, method);
-    }
-
-    /** Holds the threads that enter another method too. */
-    BreakpointRequest add(String type, String method) {
-        BreakpointRequest added = machine.eventRequestManager()
+        request = machine.eventRequestManager()
                 .createBreakpointRequest(machine.classesByName(type)
                         .get(0)
                         .methodsByName(method)
                         .get(0)
                         .location());
-        added.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
-        added.enable();
-        return added;
+        request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
+        request.enable();
     }
 
     /** Waits for a thread to arrive. It is held until {@link #close}. */

@@ -62,11 +62,11 @@ public final class Groups implements Component {
         Objects.requireNonNull(CoordinatorInternals.runtime(broker));
         Sessions.check();
         // Before the gate, which must not see an answer that this turns into an error.
- new Starts(broker, this::coordinatorOf);
- gate = new GroupGate(broker, this::coordinatorOf);
+        new Starts(broker, this::coordinatorOf);
+        gate = new GroupGate(broker, this::coordinatorOf);
         resets = new Resets(broker);
         earlyMarkers = new EarlyMarkers(broker);
-        
+
         shareGroups = new ShareGroups(broker);
         LostReads.serve(broker);
         broker.requests().after(ApiKeys.METADATA, Patterns::narrowListing);

@@ -86,8 +86,7 @@ final class Notes {
         if (cuts.lossy()) {
             groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
             notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
-                    ? failedOver(Start.of(value), groups.get(note.group()))
-                            .toCommit()
+                    ? failedOver(Start.of(value), groups.get(note.group())).toCommit()
                     : value);
         }
         all().stream().filter(note -> note.kind() != Note.Kind.OUTLIVED).forEach(note -> delete(note, records));
@@ -111,7 +110,7 @@ final class Notes {
         if (group == null || !Memberships.hasMembers(group.kept().membership())) {
             return start;
         }
-return start.become(group.keepsMembers() ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
+        return start.become(group.keepsMembers() ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
     }
 
     /** @param retentionMs how long a dismissed member's place is kept, as its offset would be */

@@ -101,7 +101,8 @@ final class StaleCommits {
         Start start = present == null && request.byMember() ? shard.notes().start(request.group(), entry.slot()) : null;
         boolean kept = start != null && start.state() == Start.State.KEPT;
         if (kept) {
- // What it made of any surviving record may be lost. Its start bounds nothing, since it may have begun at "earliest".
+            // What it made of any surviving record may be lost. Its start bounds nothing, since it may have begun at
+            // "earliest".
             Position cut = end(log, -1, unknown);
             if (cut != null && Math.min(entry.position().offset(), cut.offset()) > 0) {
                 returns.dismissKept(shard, request.group());

@@ -47,5 +47,4 @@ public record Start(long offset, int generation, State state, UUID topicId, long
     public Start become(State next, long nowMs) {
         return new Start(offset, generation, next, topicId, nowMs);
     }
-
 }

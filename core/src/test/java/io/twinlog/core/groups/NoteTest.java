@@ -20,5 +20,4 @@ class NoteTest {
         assertThat(Note.of(GroupMark.SLOT)).isNull();
         assertThat(Start.of(AT_50.toCommit())).isEqualTo(AT_50);
     }
-
 }
