@@ -1,6 +1,7 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
@@ -27,9 +28,10 @@ final class CheckCommand extends ClusterCommand {
         failIf(!statuses.all().stream().allMatch(CheckCommand::isReady));
     }
 
+    /** A standby that is joining has a blocking problem, unless a failover would work. */
     private static boolean isReady(LinkStatus status) {
         return status.problems().stream().noneMatch(Problem::blocking)
-                && (status.promotable() || status.phase().takesWrites());
+                && (status.promotable() || status.phase().takesWrites() || status.phase() == Phase.REJOINING);
     }
 
     /** With the writer dead every sync fails, and that must not read as "do not fail over". */

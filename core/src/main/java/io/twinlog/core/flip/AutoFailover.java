@@ -52,7 +52,7 @@ final class AutoFailover {
         this.link = job.link;
         this.archive = archive;
         policy = link.spec().failover();
-        failover = FailoverOrder.unordered(job, pilot);
+        failover = FailoverOrder.unordered(job.site, pilot, link);
     }
 
     /** Beside the job of any standby. */

@@ -1,6 +1,7 @@
 package io.twinlog.core.flip;
 
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.FailoverPolicy;
@@ -34,6 +35,7 @@ final class Diagnosis {
         Diagnosis diagnosis = new Diagnosis(site, link, contacts);
         diagnosis.checkPhase();
         diagnosis.checkContacts();
+        diagnosis.checkFailover(FailoverOrder.unordered(site, pilot, link));
         diagnosis.checkLimits();
         diagnosis.checkAutoFailover(pilot.withheld());
         Link peer = contacts.livePeer();
@@ -49,6 +51,23 @@ final class Diagnosis {
                 standby ? contacts.witnessQuietMs() : null,
                 renewals == null ? null : renewals.quietMs(),
                 renewals == null ? null : Math.max(0, -renewals.leftMs()));
+    }
+
+    private void checkJoining() {
+        LinkState state = link.state();
+        if (state.takingBack()) {
+            blocking("flipping", "A flip is under way.", "Wait for it to end.");
+        } else if (!Stalemate.isWhole(state)) {
+            blocking("joining", "This standby does not hold a whole copy yet.", "Wait for it to catch up.");
+        } else {
+            problems.add(new Problem(
+                    "joining",
+                    !state.mayFailOver() || !contacts.peerLine.fails(),
+                    state.whole()
+                            ? "This standby is taking in a change of the link."
+                            : "This cluster has handed over, and has yet to rejoin.",
+                    "Wait for that, and resume the link if it is paused. If the writer is lost, fail over here."));
+        }
     }
 
     private void checkPhase() {
@@ -71,15 +90,7 @@ final class Diagnosis {
                         other != null
                                 ? "Run 'twinlog rejoin' here."
                                 : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
-            case REJOINING ->
-                blocking(
-                        "joining",
-                        link.state().whole()
-                                ? "This standby is taking in a change of the link."
-                                : "This standby does not hold a whole copy yet.",
-                        link.state().whole()
-                                ? "Wait for that, and resume the link if it is paused. If the writer is lost, fail over here."
-                                : "Wait for it to catch up.");
+            case REJOINING -> checkJoining();
             case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", "Wait for it to end.");
             case FOLLOWING -> {
                 if (!armed) {
@@ -148,6 +159,21 @@ final class Diagnosis {
                     false,
                     "This cluster may have restarted from a backup, so only the witness renews its leases.",
                     "Keep the witness running until the standby is back."));
+        }
+    }
+
+    /** By the rule of the command itself. A silent witness, and a second one, are named already. */
+    private void checkFailover(FailoverOrder failover) {
+        Standing witness = contacts.witness();
+        if (link.state().mayFailOver()
+                && !link.state().takingBack()
+                && witness != null
+                && !contacts.witnessesDiffer()) {
+            failover.objection(witness)
+                    .ifPresent(reason -> blocking(
+                            "failover-refused",
+                            "A failover would be refused, since " + reason + ".",
+                            "Bring the writer back. If it is lost, the refusal says how to go on."));
         }
     }
 

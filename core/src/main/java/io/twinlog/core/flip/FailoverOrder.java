@@ -37,9 +37,9 @@ final class FailoverOrder {
     }
 
     /** For a failover that nobody has ordered. */
-    static FailoverOrder unordered(Job job, Pilot pilot) {
+    static FailoverOrder unordered(Site site, Pilot pilot, Link link) {
         return new FailoverOrder(
-                job.site, pilot, job.link, new Operator.StartFlip(job.link.name(), Kind.FAILOVER, false, 0, false));
+                site, pilot, link, new Operator.StartFlip(link.name(), Kind.FAILOVER, false, 0, false));
     }
 
     CompletableFuture<Progress> store(Order order) {
@@ -80,8 +80,11 @@ final class FailoverOrder {
         boolean takesBack = link.state().justHandedOver()
                 || (link.phase() == Phase.DEPOSED && (peer == null || stalemate))
                 || (link.phase() == Phase.REJOINING && stalemate);
-        if (!takesBack || call.dryRun()) {
+        if (!takesBack) {
             FlipOrders.checkStandby(link);
+        } else if (call.dryRun() && link.phase() == Phase.DEPOSED) {
+            throw new Refusal("A dry run has nothing to show on a deposed writer: a failover here needs "
+                    + "--vouch-peer-dead, keeps all that this cluster wrote, and aborts what was open.");
         }
     }
 

@@ -12,6 +12,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Serving;
+import io.twinlog.core.link.SpecChanges;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -30,7 +31,7 @@ final class Replacement {
         this.peers = peers;
     }
 
-    /** Changes nothing if the standby has the link, so it may be repeated. */
+    /** Changes only the addresses if the standby has the link, so it may be repeated. */
     CompletableFuture<Operator.LinkInfo> replace(Operator.ReplaceStandby call, String orderedBy) {
         Link link = site.named(call.link());
         if (!link.state().inOffice()) {
@@ -55,7 +56,19 @@ final class Replacement {
                 .thenCompose(found -> lacksLink(link, found, call)
                         .thenCompose(lacks -> lacks
                                 ? offer(link, found.spec(), call, orderedBy)
-                                : completedFuture(site.describe(link))));
+                                : readdress(link, found.spec(), orderedBy)));
+    }
+
+    /** A backup that has the link may have been restored at other addresses. */
+    private CompletableFuture<Operator.LinkInfo> readdress(Link link, LinkSpec found, String orderedBy) {
+        if (found.peerBootstrap().equals(link.spec().peerBootstrap())) {
+            return completedFuture(site.describe(link));
+        }
+        String summary = SpecChanges.summary(link.spec(), found, orderedBy);
+        return site.commit(
+                        Transitions.readdress(link, found.peerBootstrap(), orderedBy),
+                        Logbook.note(site, link, "link-altered", summary))
+                .thenApply(site::describe);
     }
 
     private CompletableFuture<Boolean> lacksLink(Link link, Link found, Operator.ReplaceStandby call) {

@@ -31,7 +31,7 @@ final class TakeBack {
     TakeBack(Job job, Pilot pilot) {
         this.job = job;
         this.link = job.link;
-        failover = FailoverOrder.unordered(job, pilot);
+        failover = FailoverOrder.unordered(job.site, pilot, link);
     }
 
     /** Only the driver that handed over knows when that was. After any other, it takes an operator's failover. */

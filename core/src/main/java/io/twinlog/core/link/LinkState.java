@@ -73,6 +73,11 @@ public record LinkState(
         return phase == Phase.FOLLOWING && arming == Arming.ARMED;
     }
 
+    /** Whether a failover here needs no operator's word as far as this state goes. A rejoin need not have ended. */
+    public boolean mayFailOver() {
+        return promotable() || (arming == Arming.ARMED && change == null && (whole || justHandedOver()));
+    }
+
     /** Whether this cluster is the writer, as far as it knows, though it may be pausing for a switchover. */
     public boolean inOffice() {
         return phase.writerSide() && phase != Phase.DEPOSED;

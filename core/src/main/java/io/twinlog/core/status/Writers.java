@@ -106,7 +106,7 @@ public final class Writers {
     private boolean isLineCut() {
         Long renewedMs = protocol.writerRenewedMs();
         return peer == null
-                && link.state().promotable()
+                && link.state().mayFailOver()
                 && renewedMs != null
                 && renewedMs < LeaseRules.silence(link.spec()).toMillis();
     }
@@ -114,7 +114,7 @@ public final class Writers {
     /** 0 while the writer may hold one. Until it has armed the standby it grants its own, unseen from here. */
     private long leaseEndedMs() {
         Long endedMs = protocol.leaseEndedMs();
-        return endedMs != null && peer == null && link.state().promotable() ? endedMs : 0;
+        return endedMs != null && peer == null && link.state().mayFailOver() ? endedMs : 0;
     }
 
     /** A writer of an earlier release does not say. */

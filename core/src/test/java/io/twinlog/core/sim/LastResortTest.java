@@ -9,6 +9,7 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Stamps;
 import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.report.Problem;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,44 @@ class LastResortTest extends Stories {
         SimCluster chosen = later.equals("east") ? world.east : world.west;
         ask(chosen, VOUCHED);
         runUntil(() -> chosen.brokers.stream().allMatch(SimBroker::acceptsWrites));
+    }
+
+    @Test
+    void theStatusSaysWhenAFailoverWouldBeRefused() {
+        world.faults.kill(world.east);
+        world.witnesses.get(World.FIRST_WITNESS).restart(0);
+        world.faults.kill(world.west);
+        world.faults.revive(world.west);
+        world.clock.runFor(10_000);
+
+        String reason = "knows the writer's latest state";
+        assertThat(ask(world.west, FAILOVER)).asString().contains(reason);
+        assertThat(problems(world.west))
+                .anyMatch(problem -> problem.blocking() && problem.text().contains(reason));
+    }
+
+    @Test
+    void anOldWriterThatIsStillRejoiningIsToldThatItCanFailOver() {
+        timeUntilOpen(Kind.SWITCHOVER);
+        world.faults.kill(world.west);
+        world.clock.runFor(10_000);
+
+        assertThat(world.east.link().phase()).isEqualTo(Phase.REJOINING);
+        assertThat(problems(world.east)).noneMatch(Problem::blocking);
+        assertThat(ask(world.east, new Operator.StartFlip(null, Kind.FAILOVER, true, 0, false)))
+                .isInstanceOf(Operator.Progress.class);
+        assertThat(ask(world.east, FAILOVER)).isInstanceOf(Operator.Progress.class);
+    }
+
+    @Test
+    void aStandbyThatHasTheLinkIsFoundAtItsNewAddresses() {
+        ask(world.east, new Operator.ReplaceStandby(null, List.of("elsewhere"), List.of("peer"), null, false));
+
+        assertThat(world.east.link().spec().peerBootstrap()).containsExactly("elsewhere");
+    }
+
+    private List<Problem> problems(SimCluster cluster) {
+        return ((Steps.ProtocolView) ask(cluster, new Steps.DescribeProtocol("main"))).problems();
     }
 
     /** A known issue: this fails once it is mended. To the standby, a second witness looks just like a restart. */
