@@ -41,14 +41,14 @@ final class Conditions {
         return isolatedNodes.containsKey(node);
     }
 
-    /** Whether the connection from a local port along a route has an isolated end. */
-    boolean isolates(Route route, int callerPort) {
+    /** Whether the connection along a route has an isolated end. */
+    boolean isolates(Route route, SocketOwners.Ends caller) {
         return isolatedSites.contains(route.from())
                 || isolatedSites.contains(route.to())
                 || isolatedNodes.containsKey(route.node())
                 || isolatedNodes.entrySet().stream()
                         .filter(node -> node.getKey().startsWith(route.from() + "/"))
-                        .anyMatch(node -> SocketOwners.owns(node.getValue(), callerPort));
+                        .anyMatch(node -> SocketOwners.owns(node.getValue(), caller));
     }
 
     long version() {

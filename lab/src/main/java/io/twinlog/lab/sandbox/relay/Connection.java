@@ -44,7 +44,10 @@ final class Connection {
     long advance(long nowNanos) {
         if (conditionsVersion != conditions.version()) {
             conditionsVersion = conditions.version();
-            isolated = conditions.isolates(route, caller.socket().getPort());
+            isolated = conditions.isolates(
+                    route,
+                    new SocketOwners.Ends(
+                            caller.socket().getPort(), caller.socket().getLocalPort()));
         }
         boolean outward = !isolated && !requests.cut();
         boolean back = !isolated && !replies.cut();

@@ -5,14 +5,26 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which node opened a connection. All share one address, so only Linux's /proc knows. */
 final class SocketOwners {
-    private static final int LOCAL_ADDRESS = 1;
-    private static final int INODE = 9;
+    /** The local port, the remote port and the inode. */
+    private static final Pattern ROW = Pattern.compile(" *\\d+: \\w+:(\\w+) \\w+:(\\w+)(?: +\\S+){6} +(\\d+)");
+
+    private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static Map<Ends, String> sockets = Map.of();
+    private static long readNanos;
+
+    /** As the node that opened the connection sees them. */
+    record Ends(int localPort, int remotePort) {}
 
     private SocketOwners() {}
 
@@ -20,12 +32,12 @@ final class SocketOwners {
         return Files.exists(Path.of("/proc/net/tcp"));
     }
 
-    static boolean owns(long pid, int localPort) {
+    static boolean owns(long pid, Ends ends) {
         try {
-            Set<String> sockets = socketsAt(localPort);
+            String socket = socketAt(ends);
             try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/" + pid, "fd"))) {
                 for (Path file : files) {
-                    if (sockets.contains(linkTarget(file))) {
+                    if (linkTarget(file).equals(socket)) {
                         return true;
                     }
                 }
@@ -36,18 +48,27 @@ final class SocketOwners {
         }
     }
 
-    private static Set<String> socketsAt(int localPort) throws IOException {
-        String port = String.format(":%04X", localPort);
-        Set<String> sockets = new HashSet<>();
+    /** Reading the tables takes 100 ms on a busy machine, and holds up every line, so one reading serves all that it lists. */
+    private static synchronized @Nullable String socketAt(Ends ends) throws IOException {
+        if (System.nanoTime() - readNanos > FRESH_NANOS || !sockets.containsKey(ends)) {
+            sockets = readSockets();
+            readNanos = System.nanoTime();
+        }
+        return sockets.get(ends);
+    }
+
+    private static Map<Ends, String> readSockets() throws IOException {
+        Map<Ends, String> read = new HashMap<>();
         for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
             for (String row : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
-                String[] fields = row.contains(port) ? row.trim().split(" +") : new String[0];
-                if (fields.length > INODE && fields[LOCAL_ADDRESS].endsWith(port)) {
-                    sockets.add("socket:[" + fields[INODE] + "]");
+                Matcher fields = ROW.matcher(row);
+                if (fields.lookingAt()) {
+                    Ends ends = new Ends(Integer.parseInt(fields.group(1), 16), Integer.parseInt(fields.group(2), 16));
+                    read.put(ends, "socket:[" + fields.group(3) + "]");
                 }
             }
         }
-        return sockets;
+        return read;
     }
 
     private static String linkTarget(Path file) throws IOException {
