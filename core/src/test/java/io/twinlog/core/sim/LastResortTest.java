@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Stamps;
 import io.twinlog.core.report.FlipReport.Kind;
@@ -101,6 +103,16 @@ class LastResortTest extends Stories {
         ask(world.east, new Operator.ReplaceStandby(null, List.of("elsewhere"), List.of("peer"), null, false));
 
         assertThat(world.east.link().spec().peerBootstrap()).containsExactly("elsewhere");
+    }
+
+    @Test
+    void aWitnessThatIsSlowToStartPassesTheProbe() {
+        world.witnesses.get(World.FIRST_WITNESS).slowMillis = 4000;
+
+        assertThat(ask(
+                        world.west,
+                        new DriverCalls.ProbeAddresses(world.west.link().spec())))
+                .isEqualTo(Done.DONE);
     }
 
     private List<Problem> problems(SimCluster cluster) {

@@ -102,7 +102,12 @@ final class SimNetwork {
             between(own.id, witness.url, () -> {
                 if (witness.answers()) {
                     Object result = witness.serve(call);
-                    between(witness.url, own.id, () -> reply.accept(result, null));
+                    Runnable answer = () -> between(witness.url, own.id, () -> reply.accept(result, null));
+                    if (witness.slowMillis > 0) {
+                        world.clock.after(witness.slowMillis, answer);
+                    } else {
+                        answer.run();
+                    }
                 }
             });
         } else if (to instanceof Address.PeerVia via) {

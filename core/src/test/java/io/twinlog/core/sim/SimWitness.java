@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 final class SimWitness {
     final String url;
     long downUntil;
+    long slowMillis;
     private final World world;
     private final List<TellWitness> introductions = new ArrayList<>();
     private WitnessLedger ledger;
