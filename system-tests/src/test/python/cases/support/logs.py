@@ -4,9 +4,15 @@ import json
 import time
 
 from confluent_kafka import ConsumerGroupTopicPartitions, Producer, TopicPartition
-from confluent_kafka.admin import NewTopic, OffsetSpec
+from confluent_kafka.admin import (
+    AlterConfigOpType,
+    ConfigEntry,
+    ConfigResource,
+    NewTopic,
+    OffsetSpec,
+)
 
-from lib import QUIET, admin, attempt, need
+from lib import QUIET, admin, attempt, need, read, until
 
 
 def batch(servers, topic, values, **settings):
@@ -21,16 +27,16 @@ def batch(servers, topic, values, **settings):
     need(producer.flush(40) == 0, f"inconclusive: writes to {topic} failed")
 
 
-def trim(servers, topic, offset):
+def trim(servers, topic, offset, partition=0):
     client = admin(servers)
-    for done in client.delete_records([TopicPartition(topic, 0, offset)]).values():
+    for done in client.delete_records([TopicPartition(topic, partition, offset)]).values():
         done.result(30)
 
 
-def extent(servers, topic):
+def extent(servers, topic, partition=0):
     client = admin(servers)
     return tuple(
-        list(client.list_offsets({TopicPartition(topic, 0): spec}).values())[0].result(30).offset
+        list(client.list_offsets({TopicPartition(topic, partition): spec}).values())[0].result(30).offset
         for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
     )
 
@@ -60,3 +66,40 @@ def exported(cluster):
     done = attempt("quarantine", "export", "--bootstrap-server", cluster)
     need(done.returncode == 0, f"export: {done.stderr[-300:]}")
     return [base64.b64decode(json.loads(line)["value"]).decode() for line in done.stdout.splitlines()]
+
+
+def configure(servers, name, settings, kind="topic"):
+    client = admin(servers)
+    entries = [ConfigEntry(key, value, incremental_operation=AlterConfigOpType.SET) for key, value in settings.items()]
+    for done in client.incremental_alter_configs([ConfigResource(kind, name, incremental_configs=entries)]).values():
+        done.result(30)
+
+
+def state(servers, topic, partition=0):
+    return admin(servers).list_topics(topic, timeout=20).topics[topic].partitions[partition]
+
+
+def named_in(p, cluster, kind):
+    """The topics that a cluster's history has events of this kind for."""
+    events = p.command("history", cluster)["events"]
+    return {each["topic"] for event in events if event["kind"] == kind for each in event["ranges"]}
+
+
+def await_ready(cluster):
+    until(lambda: attempt("check", "--bootstrap-server", cluster).returncode == 0, "check passes", 90)
+
+
+def await_marks(writer, standby, topics):
+    """The standby shows a commit only once the recovery point covers it, and so all that its partitions had before."""
+    transact(writer, topics, ["marked"])
+    until(lambda: all(read(standby, topic)[-1:] == ["marked"] for topic in topics), "the recovery point")
+
+
+def transact(servers, topics, values):
+    producer = Producer({"bootstrap.servers": servers, "transactional.id": "payer", "linger.ms": 0, **QUIET})
+    producer.init_transactions(60)
+    for value in values:
+        producer.begin_transaction()
+        for topic in topics:
+            producer.produce(topic, value.encode(), partition=0)
+        producer.commit_transaction(60)

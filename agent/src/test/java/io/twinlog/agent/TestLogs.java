@@ -23,6 +23,11 @@ public final class TestLogs {
 
     /** As after a clean stop. */
     public static UnifiedLog open(Path folder, KafkaScheduler scheduler, Uuid topic) throws IOException {
+        return open(folder, scheduler, topic, true);
+    }
+
+    /** @param clean false to recover every segment, as after a crash */
+    public static UnifiedLog open(Path folder, KafkaScheduler scheduler, Uuid topic, boolean clean) throws IOException {
         return UnifiedLog.create(
                 folder.resolve("topic-0").toFile(),
                 new LogConfig(Map.of()),
@@ -35,7 +40,7 @@ public final class TestLogs {
                 new ProducerStateManagerConfig(86_400_000, false),
                 600_000,
                 new LogDirFailureChannel(1),
-                true,
+                clean,
                 Optional.of(topic));
     }
 }

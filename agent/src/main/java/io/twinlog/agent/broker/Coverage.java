@@ -2,12 +2,18 @@ package io.twinlog.agent.broker;
 
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /** What the usable recovery point covers, as this broker's view has it. From PROMOTING on, the point no longer moves. */
 public interface Coverage {
     /** What a failover keeps of a replica: the offset of its first uncovered commit marker, or else its log end. May read the log. */
     long keepBelow(Link link, UnifiedLog log);
+
+    /** Where the point lies in a partition; null if no point of the followed generation has marked it. */
+    @Nullable
+    Position marked(Link link, PartitionId partition);
 
     /** Whether a batch lies below the point. A shadow's partition is named with {@code Shadow.pointId()}. */
     boolean covers(Link link, PartitionId partition, long offset, int leaderEpoch);

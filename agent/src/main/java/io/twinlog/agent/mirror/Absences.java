@@ -67,7 +67,7 @@ final class Absences {
     }
 
     /** Blocks until there is a note for each follower of these leaders that is out of sync. */
-    void note(Link link, int band, Collection<Leader> leaders, Function<Leader, Lineage> past) {
+    void note(Link link, int band, Collection<Leader> leaders, Function<Leader, Past> past) {
         Map<Integer, Set<PartitionId>> noted = new HashMap<>();
         Map<Leader, List<Integer>> absent = new HashMap<>();
         for (Leader leader : leaders) {
@@ -78,7 +78,7 @@ final class Absences {
                                     .contains(leader.id()))
                             .toList());
         }
-        store(link, absent, leader -> new Past(leader.id(), past.apply(leader)), logs -> new Note(band, logs, false));
+        store(link, absent, past, logs -> new Note(band, logs, false));
     }
 
     /** Blocks until these followers of each leader have a note that its log was emptied. */
@@ -156,15 +156,21 @@ final class Absences {
     /** Runs in each new epoch of a follower, before it fetches. */
     void beforeFollowing(Partition partition, PartitionRegistration state) {
         UnifiedLog log = partition.log().getOrElse(() -> null);
-        if (log == null || log.isEmpty() || hasCaughtUp(log, state)) {
+        if (log == null || log.logEndOffset() == 0 || hasCaughtUp(log, state)) {
             return;
         }
         List<Note> notes = of(log);
-        if (notes.stream().anyMatch(Note::emptied)) {
+        if (notes.stream().anyMatch(note -> note.emptied() || lacksHead(log, note))) {
             LOG.info(
                     "{} was copied again while this replica was away, so it starts from nothing", log.topicPartition());
             stopFetching(partition);
-            partition.truncateFullyAndStartAt(log.logStartOffset(), false, Optional.empty());
+            Moves.interrupt(broker.server().replicaManager(), partition);
+            // Kafka raises a follower's start to its leader's, but never lowers it.
+            partition.truncateFullyAndStartAt(0, true, Optional.empty());
+            partition.truncateFullyAndStartAt(0, false, Optional.empty());
+            return;
+        }
+        if (log.isEmpty()) {
             return;
         }
         // A leader whose first batches of an epoch were compacted away would place that epoch's start too late.
@@ -176,6 +182,17 @@ final class Absences {
             partition.truncateTo(offset, true);
             partition.truncateTo(offset, false);
         }
+    }
+
+    private static boolean lacksHead(UnifiedLog log, Note note) {
+        return !hasFollowed(log, note) && note.logs().get(0).lineage().start() < log.logStartOffset();
+    }
+
+    /** With records of a later epoch, it has followed a later leader. */
+    private static boolean hasFollowed(UnifiedLog log, Note note) {
+        return Logs.end(log).leaderEpoch()
+                >= Math.max(
+                        EpochBands.firstEpoch(note.band()), note.logs().get(0).belowEpoch());
     }
 
     /** Kafka stops the last epoch's fetcher only later, and its append would follow the change with a gap. */
@@ -205,9 +222,7 @@ final class Absences {
         long keepBelow = own.end();
         for (Note note : notes) {
             Past past = note.logs().get(0);
-            int belowEpoch = Math.max(EpochBands.firstEpoch(note.band()), past.belowEpoch());
-            // With records of a later epoch, it has followed a later leader.
-            if (!note.emptied() && own.position(own.end()).leaderEpoch() < belowEpoch) {
+            if (!note.emptied() && !hasFollowed(log, note)) {
                 long shared = own.sharedEnd(past.lineage());
                 // Nothing vouches for a log that ends below the other's start, and all of it had been deleted there.
                 keepBelow =
@@ -220,33 +235,44 @@ final class Absences {
         return keepBelow;
     }
 
-    /** Removes this broker's notes that it has caught up with. The driver removes those of brokers that are gone. */
+    /** Takes off this broker's notes the logs that have caught up. The driver removes the notes of brokers that are gone. */
     void tidy() {
         LinkView view = broker.view();
         for (String owner : owners(view)) {
-            Map<String, String> removals = new HashMap<>();
+            Map<String, String> changes = new HashMap<>();
             for (String name : view.attachmentNames(owner)) {
-                if (name.startsWith(StateCodec.NOTES) && isDone(view, owner, name)) {
-                    removals.put(name, "");
+                if (name.startsWith(StateCodec.NOTES)) {
+                    rest(view, owner, name)
+                            .ifPresent(rest -> changes.put(name, rest.logs().isEmpty() ? "" : Json.write(rest)));
                 }
             }
             Link link = view.link(owner);
             if (link != null) {
-                Attachments.store(broker, link, removals);
-            } else if (!removals.isEmpty()) {
+                Attachments.store(broker, link, changes);
+                continue;
+            }
+            changes.values().removeIf(json -> !json.isEmpty());
+            if (!changes.isEmpty()) {
                 broker.network()
-                        .await(Address.CONTROLLER, new Store.ForgetNotes(removals.keySet()), Attachments.TIMEOUT);
+                        .await(Address.CONTROLLER, new Store.ForgetNotes(changes.keySet()), Attachments.TIMEOUT);
             }
         }
     }
 
-    private boolean isDone(LinkView view, String owner, String name) {
+    /** What is still needed of a note; empty if that is all of it, or another broker must say. */
+    private Optional<Note> rest(LinkView view, String owner, String name) {
         int replica = Integer.parseInt(name.split("\\.", 3)[1]);
-        boolean judges = replica == broker.brokerId()
-                || (broker.isDriver() && view.image().cluster().broker(replica) == null);
-        return judges
-                && view.attachment(owner, name, Note.class).orElseThrow().logs().stream()
-                        .allMatch(past -> isSettled(view, replica, past.partition()));
+        if (replica != broker.brokerId()
+                && !(broker.isDriver() && view.image().cluster().broker(replica) == null)) {
+            return Optional.empty();
+        }
+        Note note = view.attachment(owner, name, Note.class).orElseThrow();
+        List<Past> needed = note.logs().stream()
+                .filter(past -> !isSettled(view, replica, past.partition()))
+                .toList();
+        return needed.size() < note.logs().size()
+                ? Optional.of(new Note(note.band(), needed, note.emptied()))
+                : Optional.empty();
     }
 
     /** A broker that was unregistered can come back with its disk, for as long as it is assigned the partition. */

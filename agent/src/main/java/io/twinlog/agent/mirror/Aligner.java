@@ -8,14 +8,11 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
-import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +50,8 @@ final class Aligner {
     private final Executor repairs;
 
     private final Refills refills;
+    private final Planner planner;
+    private final OldWriters oldWriters;
     /** The logs that have dropped records whose epochs their source uses for others, until their followers have too. */
     private final Set<PartitionId> reusingEpochs = ConcurrentHashMap.newKeySet();
 
@@ -60,6 +60,8 @@ final class Aligner {
         this.broker = broker;
         this.owner = owner;
         this.repairs = repairs;
+        planner = new Planner(refills, broker.service(Mirror.class).gaps);
+        oldWriters = new OldWriters(broker);
     }
 
     /** Blocks for the writer's metadata. Each of its brokers is then handled apart, so a dead one holds up no other. */
@@ -96,7 +98,12 @@ final class Aligner {
     }
 
     private void align(Link link, Sources sources, Map<Copy, Sources.Route> routes) {
-        SourceLogs.Described described = sources.describe(routes, copy -> copy.leader);
+        Map<Copy, Long> starts =
+                routes.keySet().stream().collect(Collectors.toMap(copy -> copy, copy -> copy.leader.highestStart()));
+        SourceLogs.Described described = sources.describe(
+                routes,
+                copy -> copy.leader,
+                writers -> broker.service(Restores.class).suspects(link, writers));
         if (!described.state().phase().writerSide() || described.state().generation() != link.generation()) {
             throw new NoAnswer("the other cluster does not write generation " + link.generation());
         }
@@ -116,34 +123,44 @@ final class Aligner {
                         + " is corrupt near offset " + source.damagedNear()));
                 return;
             }
-            Plan plan = plan(
+            Plan plan = planner.plan(
                     link,
                     copy,
                     route,
-                    isRejoin(link) ? source.forOldWriter(link.generation()) : source,
+                    Plan.isRejoin(link) ? source.forOldWriter(link.generation()) : source,
                     Logs.describe(
                             copy.leader.log(),
                             cleanedBelow,
-                            source.log().lineage().eras()));
+                            source.log().lineage().eras()),
+                    Objects.requireNonNull(starts.get(copy)));
             if (awaitsFollowers(plan)) {
                 copy.postpone(null);
             } else {
                 (plan.changesLog() ? changes : aligned).add(plan);
             }
         }));
-        attach(link, withLostCommitsSaved(link, aligned));
-        holdIfRestored(link, described.stamp(), changes);
+        LostMarks marks = broker.service(Mirror.class).marks;
+        marks.note(link, aligned);
+        attach(link, compared(link, aligned));
+        holdIfRestored(link, described, changes);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
         changes.removeIf(Aligner::awaitsCauses);
         List<Plan> saved = inParallel(
-                changes, broker.service(Mirror.class).saves, plan -> undone.put(plan, quarantine(link, plan)));
+                compared(link, changes),
+                broker.service(Mirror.class).saves,
+                plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
+        marks.note(link, saved);
         noteForFollowers(link, saved);
         Set<Leader> whole = saved.stream()
-                .filter(plan -> replacesWholeCopy(link, plan))
+                .filter(plan -> planner.replacesWholeCopy(link, plan))
                 .map(plan -> plan.copy().leader)
                 .collect(Collectors.toSet());
-        refills.begin(link, sources(saved.stream().filter(Plan::copiesAgain)), whole);
+        refills.begin(
+                link,
+                saved.stream().filter(Plan::copiesAgain).toList(),
+                plan -> !plan.isCompactedAway() && !planner.takesGaps(link, plan),
+                whole);
         attach(
                 link,
                 inParallel(saved, repairs, this::apply).stream()
@@ -153,27 +170,31 @@ final class Aligner {
     }
 
     /** Takes out the plans that would drop records for a writer whose metadata has gone back. */
-    private void holdIfRestored(Link link, long writersStamp, List<Plan> changes) {
-        List<Plan> dropping =
-                changes.stream().filter(plan -> !plan.own().isEmpty()).toList();
+    private void holdIfRestored(Link link, SourceLogs.Described writers, List<Plan> changes) {
+        Predicate<Plan> drops =
+                plan -> !plan.own().isEmpty() || plan.sourceStart() < plan.own().start();
+        List<Plan> dropping = changes.stream().filter(drops).toList();
         Set<PartitionId> ids =
                 dropping.stream().map(plan -> plan.copy().sharedId()).collect(Collectors.toSet());
-        if (!ids.isEmpty() && !broker.service(Restores.class).mayDrop(link, writersStamp, ids)) {
-            changes.removeIf(plan -> !plan.own().isEmpty());
+        if (!ids.isEmpty() && !broker.service(Restores.class).mayDrop(link, writers, ids)) {
+            changes.removeIf(drops);
             dropping.forEach(plan -> plan.copy()
                     .postpone(new Copy.Trouble(
                             Copy.Trouble.Kind.RESTORED,
-                            "the restored writer lacks offsets "
-                                    + plan.alignment().keepBelow() + " to "
-                                    + plan.own().end())));
+                            plan.alignment().keepBelow() < plan.own().end()
+                                    ? "the restored writer lacks offsets "
+                                            + plan.alignment().keepBelow() + " to "
+                                            + plan.own().end()
+                                    : "the restored writer starts at " + plan.sourceStart() + ", and the copy at "
+                                            + plan.own().start())));
         }
     }
 
-    /** A follower that misses a truncation must not bring back what it dropped. A rejoin's own notes go by epochs. */
+    /** A follower that misses a truncation must not bring back what it dropped.  */
     private void noteForFollowers(Link link, List<Plan> plans) {
         if (broker.protocolWith(link) >= ProtocolVersion.THIRD) {
             Map<Leader, Absences.Past> sources = plans.stream()
-                    .filter(plan -> isRejoin(link) ? plan.dropsReusedEpochs() : plan.hasSuffix())
+                    .filter(plan -> plan.hasSuffix() && !plan.isNotedByRejoin(link))
                     .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
             broker.service(Mirror.class).absences.noteTruncated(link, sources);
         }
@@ -191,12 +212,7 @@ final class Aligner {
 
     /** What the writer had deleted before the link was made is no gap. */
     private static boolean reportsGap(Link link, Plan plan) {
-        return plan.passesGap() && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING || isRejoin(link));
-    }
-
-    private static boolean isRejoin(Link link) {
-        Order order = link.state().order();
-        return order != null && order.kind() == FlipReport.Kind.REJOIN;
+        return plan.passesGap() && (plan.own().end() > 0 || link.phase() == Phase.FOLLOWING || Plan.isRejoin(link));
     }
 
     /** Emptying a copy that the writer's deletions have overtaken waits as raising its start would. */
@@ -205,45 +221,9 @@ final class Aligner {
         boolean waits = plan.alignment().restart() != Restart.NONE
                 && deletesBelow > Math.max(plan.own().start(), plan.copy().startLimit());
         if (waits) {
-            plan.copy().postpone(null);
+            plan.copy().strand();
         }
         return waits;
-    }
-
-    private boolean replacesWholeCopy(Link link, Plan plan) {
-        return plan.alignment().restart() == Restart.SOURCE_CLEANED
-                && !plan.hasSuffix()
-                && plan.copy().shadow == null
-                && !refills.isUnderWay(link, plan.copy().leader);
-    }
-
-    private static Map<Leader, SourceLogs.SourceLog> sources(Stream<Plan> plans) {
-        return plans.collect(Collectors.toMap(plan -> plan.copy().leader, Plan::source));
-    }
-
-    private Plan plan(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source, Alignment.Log own) {
-        Alignment.Log theirs = new Alignment.Log(
-                source.log().lineage(),
-                copy.compaction.cleanedBelow(route.leader(), source.log()),
-                source.log().conflict());
-        Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cut());
-        if (alignment.restart() == Restart.NONE
-                && alignment.keepBelow() > own.lineage().start()
-                && isSpoilt(link, copy.leader, own, source, alignment.keepBelow())) {
-            alignment = new Alignment(alignment.keepBelow(), Restart.COPY_CLEANED);
-        }
-        return new Plan(copy, route, source, own.lineage(), alignment);
-    }
-
-    /** Whether the copy's gaps may rely on what the source has lost, be it in the copy or still to come. */
-    private boolean isSpoilt(Link link, Leader leader, Alignment.Log own, SourceLogs.SourceLog source, long keepBelow) {
-        return refills.stored(link, leader)
-                        .filter(refill -> keepBelow < refill.wholeAt()
-                                && !refill.isReachableIn(source.log().lineage()))
-                        .isPresent()
-                || (keepBelow < own.lineage().end()
-                        && (gaps().below(leader.log()) > keepBelow
-                                || UndoneCommits.spoil(leader.log(), own.cleanedBelow(), keepBelow)));
     }
 
     private InheritedGaps gaps() {
@@ -251,45 +231,39 @@ final class Aligner {
     }
 
     private void attach(Link link, List<Plan> plans) {
-        Map<Boolean, List<Plan>> byRefill =
-                plans.stream().collect(Collectors.partitioningBy(plan -> isRefill(link, plan)));
+        Map<Boolean, List<Plan>> byRefill = plans.stream()
+                .collect(Collectors.partitioningBy(plan -> Planner.startsFromNothing(plan)
+                        && (planner.takesGaps(link, plan) || refills.isUnderWay(link, plan.copy().leader))));
         byRefill.getOrDefault(false, List.of()).forEach(plan -> attach(plan, false));
         List<Plan> refilled = byRefill.getOrDefault(true, List.of());
         if (refilled.isEmpty()) {
             return;
         }
         orPostpone(refilled.stream().map(Plan::copy).toList(), () -> {
-            Map<Leader, Refills.Step> steps = refills.prepare(link, sources(refilled.stream()));
+            Set<Plan> gapless = refilled.stream()
+                    .filter(plan -> !planner.takesGaps(link, plan))
+                    .collect(Collectors.toSet());
+            Map<Leader, Refills.Step> steps = refills.prepare(link, refilled, gapless::contains);
             for (Plan plan : refilled) {
                 Copy copy = plan.copy();
                 switch (Objects.requireNonNull(steps.get(copy.leader))) {
                     case WAIT -> copy.postpone(null);
                     case RAISE_EPOCH -> copy.truncated();
-                    case FETCH -> {
-                        copy.compaction.startsFromNothing(
-                                plan.route().leader(), plan.source().log());
-                        attach(plan, true);
-                    }
+                    case FETCH -> attach(plan, !gapless.contains(plan));
                 }
             }
         });
     }
 
-    /** Whether the copy, once aligned, holds nothing of a source that has been compacted. */
-    private boolean isRefill(Link link, Plan plan) {
-        boolean empty = plan.alignment().restart() != Restart.NONE
-                || plan.alignment().keepBelow() <= Math.max(plan.own().start(), plan.sourceStart());
-        long cleanedBelow = Math.max(
-                plan.source().log().cleanedBelow(), plan.copy().compaction.overtakenAt());
-        return empty && (cleanedBelow > plan.sourceStart() || refills.isUnderWay(link, plan.copy().leader));
-    }
-
-    private void attach(Plan plan, boolean refill) {
+    private void attach(Plan plan, boolean takesGaps) {
         orPostpone(List.of(plan.copy()), () -> {
             UnifiedLog log = plan.copy().leader.log();
             gaps().forgetIfEmpty(log);
             broker.service(Mirror.class).reach.lowerToEnd(log);
-            if (refill) {
+            if (takesGaps) {
+                plan.copy()
+                        .compaction
+                        .startsFromNothing(plan.route().leader(), plan.source().log());
                 gaps().raise(log, plan.source().highWatermark());
             }
             startFetching(plan);
@@ -334,34 +308,17 @@ final class Aligner {
         return undone;
     }
 
-    /** An old writer's log that ends below the cut. What is open at its end had ended since, and the writer has that. */
-    private static boolean lostItsTail(Link link, Plan plan) {
-        Order order = link.state().order();
-        return plan.copy().shadow == null
-                && order != null
-                && order.kind() == FlipReport.Kind.REJOIN
-                && plan.own().end()
-                        < Reconciler.past(plan.source(), link.generation()).end();
-    }
-
-    /** A log that drops nothing can still hold a part of a lost transaction. */
-    private List<Plan> withLostCommitsSaved(Link link, List<Plan> plans) {
-        List<Suffix> unsynced = plans.stream()
-                .filter(plan -> lostItsTail(link, plan))
-                .map(plan -> plan.copy()
-                        .leader
-                        .range(
-                                plan.own().end(),
-                                Reconciler.past(plan.source(), link.generation())
-                                        .end()))
-                .toList();
-        if (!unsynced.isEmpty()) {
-            Futures.await(Losses.record(broker, link, Losses.Kind.UNSYNCED, unsynced, List.of()));
-        }
+    /**
+     * Compares an old writer's logs with their cuts, before anything changes them. One that drops no suffix can still hold a
+     * part of a lost transaction, which is saved. Returns the plans that may go on.
+     */
+    private List<Plan> compared(Link link, List<Plan> plans) {
+        Set<Plan> shortened = oldWriters.compare(link, plans);
         Quarantine quarantine = broker.service(Quarantine.class);
         Map<Boolean, List<Plan>> holds = plans.stream()
                 .collect(Collectors.partitioningBy(plan -> plan.copy().shadow == null
-                        && !lostItsTail(link, plan)
+                        && !plan.hasSuffix()
+                        && !shortened.contains(plan)
                         && quarantine.mayHoldLostCommit(link, plan.copy().leader.log())));
         List<Plan> saved = inParallel(
                 holds.getOrDefault(true, List.of()),
@@ -392,8 +349,9 @@ final class Aligner {
             }
             if (reportsGap(link, plan)) {
                 add.accept(Losses.Kind.GAP, leader.range(keepBelow, plan.sourceStart()));
-            } else if (plan.copiesAgain()) {
-                add.accept(Losses.Kind.RECOPY, leader.range(plan.own().start(), keepBelow));
+            } else if (plan.isCompactedAway() || (plan.lowersStart() && plan.sourceStart() < keepBelow)) {
+                add.accept(
+                        Losses.Kind.RECOPY, leader.range(Math.min(plan.own().start(), plan.sourceStart()), keepBelow));
             }
         }
         ranges.forEach((kind, lost) -> Futures.await(

@@ -16,9 +16,14 @@ final class Attachments {
 
     /** Blocks. Empty JSON removes one. */
     static void store(Broker broker, Link link, Map<String, String> changes) {
+        store(broker, link, link, changes);
+    }
+
+    /** The same, with a change of the link's state. */
+    static void store(Broker broker, Link link, Link next, Map<String, String> changes) {
         if (!changes.isEmpty()
                 && !broker.network()
-                        .await(Address.CONTROLLER, new Store.CommitLink(link.at(), link, changes), TIMEOUT)
+                        .await(Address.CONTROLLER, new Store.CommitLink(link.at(), next, changes), TIMEOUT)
                         .applied()) {
             throw new NoAnswer("link " + link.name() + " has moved on");
         }

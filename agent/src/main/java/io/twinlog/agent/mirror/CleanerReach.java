@@ -41,6 +41,14 @@ final class CleanerReach {
         return of(log).get();
     }
 
+    /**
+     * Before a cleaning. The abort markers that it relies on count too, wherever they lie: once the aborted records are
+     * gone, Kafka's recovery after a crash no longer files those markers as aborts.
+     */
+    void beforeCleaning(UnifiedLog log, long end) throws IOException {
+        raise(log, Math.max(end, Internals.endOfAbortsAcross(log, end)));
+    }
+
     void raise(UnifiedLog log, long below) throws IOException {
         AtomicLong reach = of(log);
         synchronized (reach) {

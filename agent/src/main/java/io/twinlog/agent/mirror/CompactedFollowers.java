@@ -50,7 +50,9 @@ final class CompactedFollowers {
         reach.lowerToEnd(log);
         gaps.fetched(log, records, answer.highWatermark(), leaderEpoch);
         // A leader that is itself being copied has yet to reach what its gaps rely on.
-        Refills.stored(broker.view(), link, LinkView.id(log)).ifPresent(refill -> gaps.raise(log, refill.wholeAt()));
+        Refills.stored(broker.view(), link, LinkView.id(log))
+                .filter(refill -> !refill.gapless())
+                .ifPresent(refill -> gaps.raise(log, refill.wholeAt()));
         return false;
     }
 }

@@ -53,6 +53,7 @@ final class Copy {
     private long retryNanos;
 
     private volatile boolean doubted;
+    private volatile boolean stranded;
 
     /** Why a partition is not being mirrored. */
     record Trouble(Kind kind, String detail) {
@@ -120,13 +121,15 @@ final class Copy {
     }
 
     synchronized void attach(Tap aligned) {
-        tap = aligned;
+        stranded = false;
         doubted = shadow == null && aligned.source().inDoubt();
         compaction.aligned();
         state = State.FETCHING;
         long now = System.nanoTime();
         lagClock = new LagClock(leader.log().logEndOffset(), now);
         heard(aligned.source().log().lineage().start(), aligned.source().highWatermark());
+        // Last, or a refill could be found whole before the source's end is known.
+        tap = aligned;
     }
 
     /** Whether the source waits to hear that the local followers hold a prefix of its log too. */
@@ -149,6 +152,22 @@ final class Copy {
 
     synchronized void truncated() {
         state = State.TRUNCATED;
+    }
+
+    /** Ends an alignment that may empty the log only once the source's start is safe. */
+    synchronized void strand() {
+        stranded = true;
+        postpone(null);
+    }
+
+    boolean isStranded() {
+        return stranded;
+    }
+
+    /** Whether an in-sync replica has shown, since the alignment, that it starts above what the source needs. */
+    boolean lacksHead(Tap through) {
+        // The source's start is read last, since the replicas' follow it.
+        return leader.highestStart() > Math.max(sourceStart, through.source().neededFrom());
     }
 
     /** Ends an alignment that led to nothing. */

@@ -48,11 +48,16 @@ import org.slf4j.LoggerFactory;
 final class Cutter {
     private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
     private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A little less than the driver waits for a broker. */
+    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final Broker broker;
     private final Absences absences;
     private final Refills refills;
+    private final LostMarks marks;
+    private final Rehearsal rehearsal;
     private final Executor inspections;
     private final Executor saves;
     private final Executor repairs;
@@ -65,7 +70,17 @@ final class Cutter {
     /** @param releasedAt tells the cut of a topic that left the link from one after it came back; 0 in a flip */
     private record Attempt(Leader leader, long releasedAt) {}
 
-    Cutter(Broker broker, Absences absences, Refills refills, Executor inspections, Executor saves, Executor repairs) {
+    Cutter(
+            Broker broker,
+            Absences absences,
+            Refills refills,
+            LostMarks marks,
+            Rehearsal rehearsal,
+            Executor inspections,
+            Executor saves,
+            Executor repairs) {
+        this.rehearsal = rehearsal;
+        this.marks = marks;
         this.refills = refills;
         this.broker = broker;
         this.absences = absences;
@@ -83,7 +98,9 @@ final class Cutter {
                 .filter(leader -> only == null || only.contains(leader.id()))
                 .toList();
         if (call.dryRun()) {
-            return foresee(link, leaders);
+            Map<String, String> unfit = call.rehearsal() ? rehearsal.unfit(link) : Map.of();
+            Steps.Cut foreseen = foresee(link, leaders);
+            return new Steps.Cut(foreseen.positions(), foreseen.aborted(), foreseen.suffixes(), unfit);
         }
         if (link.phase().mirrors() && !link.state().releasing()) {
             throw new Refusal("Link " + link.name() + " is still mirroring; only a flip may cut it.");
@@ -99,9 +116,29 @@ final class Cutter {
                 .filter(leader -> EpochBands.bandOf(leader.localEpoch()) >= band)
                 .forEach(leader -> cuts.put(
                         leader, cutting.computeIfAbsent(new Attempt(leader, releasedAt), absent -> cut(link, leader))));
+        long deadline = System.nanoTime() + ANSWER_NANOS;
         List<Leader> durable = awaitDurable(cuts);
-        absences.note(link, band, durable, leader -> Logs.lineage(leader.log()).belowBand(band));
-        return outcome(link, durable, cuts, only != null);
+        // An earlier leader may have died with a later cut, whose markers are in the new band already.
+        absences.note(
+                link,
+                band,
+                durable,
+                leader -> new Absences.Past(leader.id(), Logs.lineage(leader.log()), leader.localEpoch()));
+        Steps.Cut cut = outcome(link, durable, cuts, only != null);
+        if (cut.suffixes().isEmpty() || isRecorded(link, cut, deadline)) {
+            return cut;
+        }
+        // The history is out of reach, which must hold up only those that have something to record.
+        durable.removeIf(leader -> cut.suffixes().stream().anyMatch(suffix -> isOf(suffix, leader)));
+        return outcome(link, durable, cuts, false);
+    }
+
+    private boolean isRecorded(Link link, Steps.Cut cut, long deadlineNanos) {
+        return Losses.record(broker, link, Losses.Kind.CUT, cut.suffixes(), List.of())
+                .handle((done, failure) -> failure == null)
+                .completeOnTimeout(
+                        false, Math.max(WAIT_NANOS / 2, deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     private CompletableFuture<Optional<Suffix>> cut(Link link, Leader leader) {
@@ -148,7 +185,15 @@ final class Cutter {
             Losses.record(
                     broker, link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
         });
-        return leader.range(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
+        return leader.range(keepBelow(link, leader, lineage), lineage.end());
+    }
+
+    /** The point's marks lie above all that earlier generations left to the writer, so more of theirs is an old disk's suffix. */
+    private long keepBelow(Link link, Leader leader, Lineage lineage) {
+        long covered = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
+        Position mark = marks.mark(link, leader);
+        boolean followed = lineage.isEmpty() || lineage.startOfBand(link.state().localBand() - 1) < lineage.end();
+        return mark == null || followed ? covered : Math.min(covered, Math.max(mark.offset(), lineage.start()));
     }
 
     private boolean isOpen(Link link, Leader leader) {
@@ -160,23 +205,21 @@ final class Cutter {
 
     /** A copy that leaves its link has no way to get the rest. */
     private static boolean acceptsLoss(Link link, Leader leader) {
-        return link.state().releasing() || leader.log().config().uncleanLeaderElectionEnable;
+        return link.state().releasing() || UncleanSettings.ordersOpening(link, leader);
     }
 
     /** Why a log is not fit to be opened. */
     private Optional<String> shortfall(Link link, Leader leader, Lineage lineage) {
         if (refills.isPartial(link, leader)) {
-            return Optional.of("it is only part of a copy of a compacted log, and may lack keys");
+            return Optional.of(
+                    leader.log().config().compact
+                            ? "it is only part of a copy of a compacted log, and may lack keys"
+                            : "it is only part of a new copy, and lacks records that the old one had");
         }
-        // A log that lost covered records would tear transactions, unless the writer itself had dropped them.
-        boolean isShort = leader.endsBelowPoint(link)
-                && saved(link)
-                        .noneMatch(suffix -> isOf(suffix, leader)
-                                && suffix.suffixStart() <= lineage.end()
-                                && lineage.end() <= suffix.suffixEnd());
-        return isShort
-                ? Optional.of("it ends at " + lineage.end() + ", short of the recovery point")
-                : Optional.empty();
+        // A log that lost covered records would tear transactions.
+        return marks.isHeld(link, leader)
+                ? Optional.empty()
+                : Optional.of("it ends at " + lineage.end() + ", short of the recovery point");
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
@@ -254,9 +297,7 @@ final class Cutter {
                                 leader.aborted(producer, producerEpochs.getOrDefault(producer, -1), first)));
             }
         }
-        if (!suffixes.isEmpty()) {
-            Futures.await(Losses.record(broker, link, Losses.Kind.CUT, suffixes, List.of()));
-        }
+
         return new Steps.Cut(new Positions(positions), aborted, suffixes);
     }
 
@@ -266,20 +307,17 @@ final class Cutter {
         List<Suffix> suffixes = new ArrayList<>();
         for (Leader leader : leaders) {
             Lineage lineage = Logs.lineage(leader.log());
-            Position replaced = refills.replaced
-                    .needed(link, leader)
-                    .map(ReplacedCopies.Kept::end)
-                    .orElse(null);
+            ReplacedCopies.Kept replaced = refills.replaced.needed(link, leader).orElse(null);
             if (replaced != null) {
-                if (acceptsLoss(link, leader) || !leader.isBelowPoint(link, replaced)) {
-                    positions.put(leader.id(), replaced);
+                if (acceptsLoss(link, leader) || marks.isHeld(link, leader, replaced.start(), replaced.end())) {
+                    positions.put(leader.id(), replaced.end());
                 }
                 continue;
             }
             if (!acceptsLoss(link, leader) && shortfall(link, leader, lineage).isPresent()) {
                 continue;
             }
-            long cut = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
+            long cut = keepBelow(link, leader, lineage);
             positions.put(leader.id(), lineage.position(cut));
             if (cut < lineage.end()) {
                 suffixes.add(leader.range(cut, lineage.end()));
@@ -333,7 +371,7 @@ final class Cutter {
                                     "cut-stuck",
                                     true,
                                     "The cut is stuck at " + MirrorHealth.summary(reasons) + ".",
-                                    "Remove the cause; to open a short partition and accept its loss, set unclean.leader.election.enable=true on its topic."));
+                                    "Remove the cause; to open a short partition and accept its loss, set unclean.leader.election.enable=true on its topic (if it is true already, set it to false for a few seconds first)."));
         }
     }
 }

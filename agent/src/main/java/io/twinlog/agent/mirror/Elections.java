@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.metadata.LeaderRecoveryState;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +69,7 @@ final class Elections {
         if (newLeader) {
             EpochCheckpoints.recoverEarliest(log);
         }
-        long keepBelow = notes.isEmpty() ? log.logEndOffset() : Absences.keepBelow(log, notes);
+        long keepBelow = notes.isEmpty() || isSpared(log) ? log.logEndOffset() : Absences.keepBelow(log, notes);
         Partition partition = Objects.requireNonNull(elected);
         truncated = keepBelow < log.logEndOffset();
         if (truncated) {
@@ -85,6 +87,12 @@ final class Elections {
         return truncated
                 || Logs.isCopy(broker.view(), partition.topic())
                 || broker.service(Openings.class).awaitsCut(log);
+    }
+
+    /** A note takes only records. An empty log may have no epoch to show that it has followed since, but a clean election does. */
+    private boolean isSpared(UnifiedLog log) {
+        PartitionRegistration state = Logs.registration(broker, log.topicPartition());
+        return log.isEmpty() && state != null && state.leaderRecoveryState == LeaderRecoveryState.RECOVERED;
     }
 
     /** A replica that missed the cut lacks its markers, and no coordinator knows those transactions. */

@@ -57,7 +57,7 @@ final class EpochCheckpoints {
     static void recoverEarliest(UnifiedLog log) {
         Lineage filed = Logs.lineage(log);
         long filedFrom =
-                filed.eras().isEmpty() ? filed.start() : filed.eras().get(0).start();
+                filed.eras().isEmpty() ? filed.end() : filed.eras().get(0).start();
         RecordBatch first = filedFrom > filed.start() ? Logs.batchFrom(log, filed.start()) : null;
         if (first == null || first.partitionLeaderEpoch() < 0 || first.baseOffset() >= filedFrom) {
             return;

@@ -48,6 +48,14 @@ final class InheritedGaps {
         return bounds(log).stream().mapToLong(Position::offset).max().orElse(0);
     }
 
+    /** Whether the log ends below what its leader had committed when it sent gaps, as one that is elected while it is copied. */
+    boolean isHalfCopied(UnifiedLog log) {
+        return log.config().compact
+                && !log.isEmpty()
+                && bounds(log).stream()
+                        .anyMatch(bound -> bound.leaderEpoch() != NO_LEADER && bound.offset() > log.logEndOffset());
+    }
+
     /** Before a follower appends. */
     void fetched(UnifiedLog log, Records records, long highWatermark, int leaderEpoch) {
         forgetIfEmpty(log);

@@ -44,6 +44,9 @@ final class Internals {
     private static final Method LAST_OFFSET = method(ABORT, "lastOffset");
     private static final Method PRODUCER_ID = method(ABORT, "producerId");
 
+    private static final Method FIND_UNSTABLE = method(UnifiedLog.class, "maybeIncrementFirstUnstableOffset");
+    private static final Method CHECKPOINT_STARTS = method(LOG_MANAGER.getReturnType(), "checkpointLogStartOffsets");
+
     private Internals() {}
 
     static ReadWriteLock lock(Partition partition) {
@@ -85,6 +88,27 @@ final class Internals {
         Object logs = run(() -> LOG_MANAGER.invoke(broker.server()));
         LogCleaner cleaner = (LogCleaner) run(() -> CLEANER.invoke(logs));
         return cleaner == null ? Map.of() : cleaner.cleanerManager().allCleanerCheckpoints();
+    }
+
+    static void findUnstableOffset(UnifiedLog log) {
+        run(() -> FIND_UNSTABLE.invoke(log));
+    }
+
+    /** Writes every log's start to its directory's file, as Kafka does once a minute. */
+    static void checkpointLogStarts(Broker broker) {
+        run(() -> CHECKPOINT_STARTS.invoke(LOG_MANAGER.invoke(broker.server())));
+    }
+
+    /** The offset after the last abort marker of a transaction that begins below an offset; 0 if none lies from there on. */
+    static long endOfAbortsAcross(UnifiedLog log, long offset) {
+        long end = 0;
+        List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());
+        for (Object transaction : aborted) {
+            if ((Long) run(() -> FIRST_OFFSET.invoke(transaction)) < offset) {
+                end = Math.max(end, (Long) run(() -> LAST_OFFSET.invoke(transaction)) + 1);
+            }
+        }
+        return end;
     }
 
     /** The first offset of each transaction that begins below an offset and is aborted from it on, by producer. */

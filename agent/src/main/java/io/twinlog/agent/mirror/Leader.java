@@ -1,12 +1,9 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
-import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
@@ -85,19 +82,6 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         return new AbortedTransaction(producer, producerEpoch, partition.topic(), partition.partitionId(), firstOffset);
     }
 
-    /** Whether the log lacks records that the usable recovery point covers. */
-    boolean endsBelowPoint(Link link) {
-        Lineage lineage = Logs.lineage(log());
-        return isBelowPoint(link, lineage.position(lineage.end()));
-    }
-
-    boolean isBelowPoint(Link link, Position end) {
-        Coverage coverage = broker.service(Coverage.class);
-        // Where no point applies, every offset counts as covered.
-        return coverage.covers(link, id, end.offset(), end.leaderEpoch())
-                && !coverage.covers(link, id, Long.MAX_VALUE - 1, end.leaderEpoch());
-    }
-
     /** Runs work that appends, if this broker still leads and the condition holds, and returns whether it ran. */
     boolean shared(BooleanSupplier condition, Runnable work) {
         return LockUtils.inLock(Internals.lock(partition).readLock(), () -> ifLeading(condition, work));
@@ -142,7 +126,12 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     /** @param writerEpoch batches of a later epoch are skipped: a deposed leader sent them from a file that had changed */
     void append(MemoryRecords records, int writerEpoch) {
-        log().appendAsFollower(records, writerEpoch);
+        SegmentRoom.fit(log(), records.sizeInBytes());
+        try {
+            log().appendAsFollower(records, writerEpoch);
+        } finally {
+            SegmentRoom.fit(log(), 0);
+        }
         Internals.raiseHighWatermark(partition, log());
     }
 
@@ -151,6 +140,7 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         long start = Math.min(sourceStart, log.highWatermark());
         if (start > log.logStartOffset()) {
             log.maybeIncrementLogStartOffset(start, LogStartOffsetIncrementReason.LeaderOffsetIncremented);
+            Truncations.deleteSegmentsIfEmpty(log);
         }
     }
 
@@ -245,6 +235,11 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
         long end = log().logEndOffset();
         return inSyncFollowers()
                 .anyMatch(follower -> follower.logEndOffset() < end && follower.lastCaughtUpTimeMs() < oldest);
+    }
+
+    /** The highest log start among this replica and the in-sync followers that have shown theirs. */
+    long highestStart() {
+        return inSyncFollowers().mapToLong(ReplicaState::logStartOffset).reduce(log().logStartOffset(), Math::max);
     }
 
     private Stream<ReplicaState> inSyncFollowers() {

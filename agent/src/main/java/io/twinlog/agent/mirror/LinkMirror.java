@@ -117,6 +117,11 @@ final class LinkMirror {
         }
     }
 
+    @Nullable
+    Copy copy(PartitionId id) {
+        return copies.get(id);
+    }
+
     Collection<Copy> copies() {
         return copies.values();
     }
@@ -158,7 +163,7 @@ final class LinkMirror {
             }
             if (copy.state() == Copy.State.TRUNCATED) {
                 bumps.add(new Store.Bump(copy.leader.id(), copy.leader.localEpoch()));
-            } else if (tap != null && isHalted(link, copy.leader.name().topic())) {
+            } else if (tap != null && (isHalted(link, copy.leader.name().topic()) || copy.lacksHead(tap))) {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -61,6 +63,14 @@ final class Logs {
                 .map(entry -> new Lineage.Era(entry.epoch(), entry.startOffset()))
                 .toList();
         return new Lineage(log.logStartOffset(), end, eras);
+    }
+
+    /** Where a log ends. One whose records are all deleted mostly still knows the epoch of the last. */
+    static Position end(UnifiedLog log) {
+        Lineage lineage = lineage(log);
+        return lineage.isEmpty()
+                ? new Position(lineage.end(), log.latestEpoch().orElse(-1))
+                : lineage.position(lineage.end());
     }
 
     /** @param others the eras of the log that it is compared with */
@@ -126,10 +136,15 @@ final class Logs {
 
     /** This broker's replicas, led or not, of the topics for which it is the standby. */
     static Set<UnifiedLog> standbyReplicas(Broker broker) {
+        return replicas(broker, link -> !link.phase().writerSide());
+    }
+
+    /** This broker's replicas, led or not, of the topics of some links. */
+    static Set<UnifiedLog> replicas(Broker broker, Predicate<Link> chosen) {
         LinkView view = broker.view();
         Set<UnifiedLog> logs = new HashSet<>();
         for (Link link : view.links()) {
-            for (TopicImage topic : link.phase().writerSide() ? List.<TopicImage>of() : view.topics(link)) {
+            for (TopicImage topic : chosen.test(link) ? view.topics(link) : List.<TopicImage>of()) {
                 topic.partitions()
                         .keySet()
                         .forEach(index -> partition(broker, new TopicPartition(topic.name(), index))

@@ -23,7 +23,10 @@ final class Losses {
         SHORT("short", "Opened a copy that lacks records below the recovery point, or keys of a compacted log"),
         GAP("gap", "The writer deleted records before they were copied"),
         UNSYNCED("unsynced", "Came back without the end of what it had written, so what that lost is not known"),
-        RECOPY("recopy", "Began to copy again, since compaction had gone past what both sides share");
+        EXPIRED("expired", "Had deleted or compacted records beyond the cut, so what they were is not known"),
+        RECOPY(
+                "recopy",
+                "Began to copy again, since the copy lacked the writer's first records or compaction had gone past what both share");
 
         private final String word;
         private final String summary;

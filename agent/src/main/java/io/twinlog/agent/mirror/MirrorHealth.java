@@ -17,7 +17,7 @@ import java.util.TreeMap;
 final class MirrorHealth {
     private MirrorHealth() {}
 
-    static void report(Link link, LinkMirror mirror, Refills refills, Health.Report report) {
+    static void report(Link link, LinkMirror mirror, Refills refills, LostMarks marks, Health.Report report) {
         Map<Copy.Trouble.Kind, List<String>> troubles = new TreeMap<>();
         List<String> shortened = new ArrayList<>();
         long shadowLag = 0;
@@ -26,7 +26,7 @@ final class MirrorHealth {
             if (copy.shadow == null) {
                 report.lags().add(lag);
                 if (copy.leader.leads()
-                        && ((copy.isBehind() && copy.leader.endsBelowPoint(link))
+                        && ((copy.isBehind() && !marks.isHeld(link, copy.leader))
                                 || refills.isPartial(link, copy.leader))) {
                     shortened.add(copy.leader.name().toString());
                 }

@@ -1,11 +1,34 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.FlipReport;
 
-/** What {@link Aligner} has found that one copy must do, with the two logs as they were then. */
-record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage own, Alignment alignment) {
+/**
+ * What {@link Planner} has found that one copy must do, with the two logs as they were then.
+ *
+ * @param highestStart among the copy's in-sync replicas
+ */
+record Plan(
+        Copy copy,
+        Sources.Route route,
+        SourceLogs.SourceLog source,
+        Lineage own,
+        long highestStart,
+        Alignment alignment) {
+    static boolean isRejoin(Link link) {
+        Order order = link.state().order();
+        return order != null && order.kind() == FlipReport.Kind.REJOIN;
+    }
+
+    Plan with(Restart restart) {
+        return new Plan(copy, route, source, own, highestStart, new Alignment(alignment.keepBelow(), restart));
+    }
+
     long sourceStart() {
         return source.log().lineage().start();
     }
@@ -14,8 +37,18 @@ record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage
         return !own.isEmpty() && alignment.keepBelow() < own.end();
     }
 
-    /** Whether it drops records that the source has too, because one side has compacted. */
+    /** Whether it goes back for records that the source has too. */
     boolean copiesAgain() {
+        return isCompactedAway() || lowersStart();
+    }
+
+    /** Whether it starts from nothing, below where a replica began. Kafka lowers no follower's start by itself. */
+    boolean lowersStart() {
+        boolean empties = alignment.restart() != Restart.NONE || alignment.keepBelow() <= own.start();
+        return changesLog() && empties && !dropsSuffixOnly() && sourceStart() < highestStart;
+    }
+
+    boolean isCompactedAway() {
         return alignment.restart() == Restart.SOURCE_CLEANED || alignment.restart() == Restart.COPY_CLEANED;
     }
 
@@ -31,6 +64,11 @@ record Plan(Copy copy, Sources.Route route, SourceLogs.SourceLog source, Lineage
     boolean dropsReusedEpochs() {
         return hasSuffix()
                 && (lastEpoch() >= route.sourceEpoch() || source.log().conflict() <= alignment.keepBelow());
+    }
+
+    /** A rejoin's own notes go by epochs, and only by those of earlier generations. */
+    boolean isNotedByRejoin(Link link) {
+        return isRejoin(link) && !dropsReusedEpochs() && EpochBands.bandOf(lastEpoch()) < link.generation();
     }
 
     private int lastEpoch() {

@@ -68,7 +68,8 @@ final class Reconciler {
                 link,
                 link.generation(),
                 aligned.keySet(),
-                leader -> past(Objects.requireNonNull(aligned.get(leader)), link.generation()));
+                leader -> new Absences.Past(
+                        leader.id(), past(Objects.requireNonNull(aligned.get(leader)), link.generation())));
         Set<TopicPartition> names = aligned.keySet().stream().map(Leader::name).collect(Collectors.toSet());
         List<Suffix> suffixes = broker.service(Quarantine.class).saved(link.name(), link.generation()).stream()
                 .filter(suffix -> names.contains(new TopicPartition(suffix.topic(), suffix.partition())))
@@ -110,7 +111,11 @@ final class Reconciler {
                 .forEach(routes -> answers.put(
                         routes.keySet(),
                         CompletableFuture.supplyAsync(
-                                () -> sources.describe(routes, leader -> leader),
+                                () -> sources.describe(
+                                        routes,
+                                        leader -> leader,
+                                        writers ->
+                                                broker.service(Restores.class).suspects(link, writers)),
                                 broker.threads().workers())));
         answers.forEach((asked, answer) -> {
             SourceLogs.Described described = Futures.await(answer);

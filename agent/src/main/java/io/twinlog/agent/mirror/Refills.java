@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
@@ -23,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Guards the copying of a compacted log from nothing. Part of such a copy is no state that the log ever had, since a
- * key's old value is gone and its new one is still to come. So the metadata log says where the copy becomes whole.
+ * Guards the copying of a log from nothing. Part of a compacted one is no state that the log ever had, since a key's old
+ * value is gone and its new one is still to come. Part of any other lacks records that the copy had. So the metadata log says
+ * where the copy becomes whole.
  */
-final class Refills {
+public final class Refills {
     private static final String PREFIX = "refill.";
 
     private final Broker broker;
@@ -40,15 +43,18 @@ final class Refills {
     /**
      * @param lastEpoch of the source's record before that offset
      * @param replaced the whole copy that one replica keeps meanwhile, if it is still a prefix of the source
+     * @param gapless whether the source is not compacted, so that the copy is whole where the old one ended
      */
-    record Refill(long wholeAt, int lastEpoch, ReplacedCopies.@Nullable Kept replaced) {
-        static Refill from(SourceLogs.SourceLog source, Optional<ReplacedCopies.Kept> replaced) {
+    record Refill(long wholeAt, int lastEpoch, ReplacedCopies.@Nullable Kept replaced, boolean gapless) {
+        static Refill from(
+                SourceLogs.SourceLog source, long wholeAt, Optional<ReplacedCopies.Kept> replaced, boolean gapless) {
             Lineage lineage = source.log().lineage();
-            long end = source.highWatermark();
+            long end = Math.min(wholeAt, source.highWatermark());
             return new Refill(
                     end,
                     lineage.position(end).leaderEpoch(),
-                    replaced.filter(kept -> kept.isPrefixOf(lineage)).orElse(null));
+                    replaced.filter(kept -> kept.isPrefixOf(lineage)).orElse(null),
+                    gapless);
         }
 
         /** Otherwise an unclean election has discarded records on which the copied gaps may rely. */
@@ -92,32 +98,44 @@ final class Refills {
         return stored(broker.view(), link, leader.id());
     }
 
+    /** @param id with the local topic ID */
+    public static boolean isUnderWay(LinkView view, Link link, PartitionId id) {
+        return stored(view, link, id).isPresent();
+    }
+
     boolean isUnderWay(Link link, Leader leader) {
-        return stored(link, leader).isPresent();
+        return isUnderWay(broker.view(), link, leader.id());
     }
 
-    /** Whether what a failover would keep of a log is only part of a refill. */
+    /** Whether what a failover would keep of a log is only part of a refill, or of a copy that it began as a follower. */
     boolean isPartial(Link link, Leader leader) {
-        return stored(link, leader)
-                .filter(refill -> kept(link, leader) < refill.wholeAt())
-                .isPresent();
+        return gaps.isHalfCopied(leader.log())
+                || stored(link, leader)
+                        .filter(refill -> kept(link, leader, refill) < refill.wholeAt())
+                        .isPresent();
     }
 
-    private long kept(Link link, Leader leader) {
-        return Logs.shadowNamed(link, leader.name().topic()) != null
+    private long kept(Link link, Leader leader, Refill refill) {
+        return refill.gapless() || Logs.shadowNamed(link, leader.name().topic()) != null
                 ? leader.log().logEndOffset()
                 : broker.service(Coverage.class).keepBelow(link, leader.log());
     }
 
     /** Blocks until it is stored how far each of these logs must get. Those that are whole are kept meanwhile. */
-    synchronized void begin(Link link, Map<Leader, SourceLogs.SourceLog> sources, Set<Leader> whole) {
+    synchronized void begin(Link link, List<Plan> plans, Predicate<Plan> gapless, Set<Leader> whole) {
         Map<String, String> changes = new HashMap<>();
-        sources.forEach((leader, source) -> {
-            Optional<ReplacedCopies.Kept> kept = whole.contains(leader)
-                    ? replaced.keep(leader)
-                    : stored(link, leader).map(Refill::replaced);
-            changes.put(key(leader.id()), Json.write(Refill.from(source, kept)));
-        });
+        for (Plan plan : plans) {
+            Leader leader = plan.copy().leader;
+            Optional<Refill> earlier = stored(link, leader);
+            Optional<ReplacedCopies.Kept> kept =
+                    whole.contains(leader) ? replaced.keep(leader) : earlier.map(Refill::replaced);
+            long wholeAt = gapless.test(plan)
+                    ? Math.max(
+                            plan.alignment().keepBelow(),
+                            earlier.map(Refill::wholeAt).orElse(0L))
+                    : Long.MAX_VALUE;
+            changes.put(key(leader.id()), Json.write(Refill.from(plan.source(), wholeAt, kept, gapless.test(plan))));
+        }
         Attachments.store(broker, link, changes);
     }
 
@@ -133,7 +151,8 @@ final class Refills {
                 if (name.startsWith(PREFIX)) {
                     PartitionId id = partition(name);
                     stored(view, link, id)
-                            .filter(refill -> !stored(previous, link, id).equals(Optional.of(refill)))
+                            .filter(refill -> !refill.gapless()
+                                    && !stored(previous, link, id).equals(Optional.of(refill)))
                             .ifPresent(refill -> noteBegun(view, id, refill));
                 }
             }
@@ -157,12 +176,17 @@ final class Refills {
         told.remove(leader.id());
     }
 
-    /** Blocks. For empty logs that are about to fetch from sources with these ends. */
-    Map<Leader, Step> prepare(Link link, Map<Leader, SourceLogs.SourceLog> sources) {
-        Map<Leader, Step> steps = tellFollowers(link, sources.keySet());
-        Map<Leader, SourceLogs.SourceLog> fetching = new HashMap<>(sources);
-        fetching.keySet().removeIf(leader -> steps.get(leader) != Step.FETCH);
-        begin(link, fetching, Set.of());
+    /** Blocks. For empty logs that are about to fetch. */
+    Map<Leader, Step> prepare(Link link, List<Plan> plans, Predicate<Plan> gapless) {
+        Map<Leader, Step> steps = tellFollowers(
+                link, plans.stream().map(plan -> plan.copy().leader).collect(Collectors.toSet()));
+        begin(
+                link,
+                plans.stream()
+                        .filter(plan -> steps.get(plan.copy().leader) == Step.FETCH)
+                        .toList(),
+                gapless,
+                Set.of());
         return steps;
     }
 
@@ -200,9 +224,9 @@ final class Refills {
             if (copy.tap() != null && leader.leads()) {
                 // An unclean election on the writer may have moved its end back.
                 stored(link, leader)
-                        .map(refill -> Math.min(refill.wholeAt(), copy.sourceEnd()))
-                        .filter(end -> leader.log().highWatermark() >= end && kept(link, leader) >= end)
-                        .ifPresent(end -> ended.put(key(leader.id()), ""));
+                        .filter(refill -> Math.min(leader.log().highWatermark(), kept(link, leader, refill))
+                                >= Math.min(refill.wholeAt(), copy.sourceEnd()))
+                        .ifPresent(refill -> ended.put(key(leader.id()), ""));
             }
         }
         LinkView view = broker.view();

@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a whole copy of a compacted log while a new one is made, since part of the new one is of no use to a failover. The
+ * Keeps a whole copy of a log while a new one is made, since part of the new one is of no use to a failover. The
  * leader hard-links its segments into a folder beside them. A cut that finds the new copy partial puts the old one back.
  */
 final class ReplacedCopies {
@@ -52,7 +52,9 @@ final class ReplacedCopies {
 
     record Kept(long start, Position end) {
         boolean isPrefixOf(Lineage source) {
-            return end.offset() <= source.end() && source.position(end.offset()).equals(end);
+            // An empty copy knows no epoch, nor does a source of what was compacted away before its first batch.
+            int epoch = source.position(end.offset()).leaderEpoch();
+            return end.offset() <= source.end() && (epoch < 0 || end.leaderEpoch() < 0 || epoch == end.leaderEpoch());
         }
     }
 
@@ -102,8 +104,15 @@ final class ReplacedCopies {
      */
     void putBack(Link link, Leader leader, Kept kept, BooleanSupplier mayChange) {
         try {
-            List<Path> segments = segments(folder(leader.log(), kept.end()));
-            empty(link, leader, UnifiedLog.offsetFromFile(segments.get(0).toFile()), mayChange);
+            List<Path> segments =
+                    kept.start() < kept.end().offset() ? segments(folder(leader.log(), kept.end())) : List.of();
+            empty(
+                    link,
+                    leader,
+                    segments.isEmpty()
+                            ? kept.start()
+                            : UnifiedLog.offsetFromFile(segments.get(0).toFile()),
+                    mayChange);
             for (Path segment : segments) {
                 append(segment, leader, mayChange);
             }

@@ -8,6 +8,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.beat.SafeOffsets;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -15,8 +16,11 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.flip.AcceptedRestore;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
@@ -32,6 +36,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a writer that was restored from a backup from one that elected uncleanly or lost power, whose logs look the same.
@@ -39,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * metadata has gone back stays below the standby's stamp for as long as nobody accepts that.
  */
 public final class Restores {
+    private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
     static final Duration EVERY = Duration.ofSeconds(1);
     static final String PROBLEM = "writer-restored";
     static final String REMEDY = "Choose the copy that stands: 'twinlog link accept-restore' on the writer,"
@@ -63,7 +70,12 @@ public final class Restores {
     record RaiseStamp(UUID link, int generation, long standbyStamp, Set<PartitionId> differing)
             implements Call<Stamp> {}
 
-    record Stamp(long value) {}
+    /** @param accepted see {@link Acceptance#stamp} */
+    record Stamp(long value, long accepted) {
+        static Stamp of(LinkView view, Link link) {
+            return new Stamp(stamp(view, link), Acceptance.of(view, link).stamp());
+        }
+    }
 
     /** Stored on a restored writer. */
     record Held(long standbyStamp, Set<PartitionId> partitions) {}
@@ -79,7 +91,11 @@ public final class Restores {
 
     /** 0 until the first of the link's generation is stored. */
     public static long stamp(LinkView view, Link link) {
-        String prefix = prefix(STAMP, link);
+        return stamp(view, link, link.generation());
+    }
+
+    static long stamp(LinkView view, Link link, int generation) {
+        String prefix = STAMP + generation + ".";
         return names(view, link, prefix)
                 .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
                 .max()
@@ -98,30 +114,79 @@ public final class Restores {
             return;
         }
         long own = stamp(broker.view(), link);
-        long writers = ask(link, own, Set.of());
-        if (writers < own) {
+        Stamp writers = ask(link, own, Set.of());
+        if (writers.value() < own) {
             restored.put(link.spec().id(), link.generation());
         } else {
             restored.remove(link.spec().id());
-            store(link, writers);
+            store(link, writers.value(), Map.of());
+            if (!link.state().releasing() && !link.state().takingBack() && canStartAfresh(link)) {
+                follow(link, writers.accepted());
+            }
         }
     }
 
     /**
-     * On the standby, before it drops records. If it must not, the writer has closed those partitions when this returns.
-     *
-     * @param described the stamp of the writer's broker, whose metadata may only be late
+     * Takes the next step after an acceptance. The writer's epochs have gone back, so no mark of its new history would ever
+     * pass the stored ones. Each step raises the link's version, which turns away the pieces that are on their way.
      */
-    boolean mayDrop(Link link, long described, Set<PartitionId> differing) {
-        long own = stamp(broker.view(), link);
-        return described >= own || ask(link, own, differing) >= own;
+    private void follow(Link link, long accepted) {
+        LinkView view = broker.view();
+        Acceptance known = Acceptance.of(view, link);
+        if (accepted > known.stamp()) {
+            Acceptance next = new Acceptance(link.generation(), accepted, Acceptance.Stage.STOPPING);
+            LOG.info("The restore of the writer of link {} is accepted, so this cluster rejoins", link.name());
+            Attachments.store(broker, link, AcceptedRestore.rejoin(link), next.at(next.stage()));
+        } else if (known.stage() == Acceptance.Stage.STOPPING) {
+            Map<String, String> changes = new HashMap<>(known.at(Acceptance.Stage.COMPARING));
+            Stream.of(StoredPoint.KEY_PREFIX, SafeOffsets.KEY, LostMarks.PREFIX)
+                    .flatMap(prefix -> names(view, link, prefix))
+                    .forEach(name -> changes.put(name, ""));
+            Attachments.store(broker, link, AcceptedRestore.rejoin(link), changes);
+        } else if (known.stage() == Acceptance.Stage.COMPARING && link.phase() == Phase.FOLLOWING) {
+            Attachments.store(broker, link, known.at(Acceptance.Stage.DONE));
+        }
     }
 
-    private long ask(Link link, long own, Set<PartitionId> differing) {
+    private boolean canStartAfresh(Link link) {
+        return broker.protocolWith(link) >= ProtocolVersion.FOURTH;
+    }
+
+    /**
+     * On the standby, before it drops records. If it must not, the writer has closed those partitions when this returns, or
+     * this cluster has yet to give up its recovery point.
+     *
+     * @param described by the writer's broker, whose metadata may only be late
+     */
+    boolean mayDrop(Link link, SourceLogs.Described described, Set<PartitionId> differing) {
+        long own = stamp(broker.view(), link);
+        Stamp writers = described.stamp() >= own
+                ? new Stamp(described.stamp(), described.accepted())
+                : ask(link, own, differing);
+        Acceptance known = Acceptance.of(broker.view(), link);
+        return writers.value() >= own
+                && known.stage() != Acceptance.Stage.STOPPING
+                && (writers.accepted() <= known.stamp() || !canStartAfresh(link));
+    }
+
+    /**
+     * On the standby, or an old writer: whether either cluster may come from a backup, and so hold other records under the
+     * same epochs. Blocks if the writer's stamp is low.
+     */
+    boolean suspects(Link link, SourceLogs.Described described) {
+        int generation = described.state().generation();
+        if ((link.phase().writerSide() || Plan.isRejoin(link))
+                && stamp(broker.view(), link, generation - 1) < described.earlierStamp()) {
+            return true;
+        }
+        return generation == link.generation()
+                && (Acceptance.of(broker.view(), link).stage() != Acceptance.Stage.DONE
+                        || !mayDrop(link, described, Set.of()));
+    }
+
+    private Stamp ask(Link link, long own, Set<PartitionId> differing) {
         RaiseStamp call = new RaiseStamp(link.spec().id(), link.generation(), own, differing);
-        return broker.network()
-                .await(Address.peer(link.spec()), call, Attachments.TIMEOUT)
-                .value();
+        return broker.network().await(Address.peer(link.spec()), call, Attachments.TIMEOUT);
     }
 
     private Stamp raise(RaiseStamp call) {
@@ -129,13 +194,14 @@ public final class Restores {
             awaitCommitted();
         }
         Link link = written(call);
-        long own = stamp(broker.view(), link);
-        if (own < call.standbyStamp()) {
+        Stamp own = Stamp.of(broker.view(), link);
+        if (own.value() < call.standbyStamp()) {
             hold(link, call);
-        } else if (own == call.standbyStamp()) {
-            store(link, ++own);
+        } else if (own.value() == call.standbyStamp()) {
+            store(link, own.value() + 1, Map.of());
+            return new Stamp(own.value() + 1, own.accepted());
         }
-        return new Stamp(own);
+        return own;
     }
 
     private Link written(RaiseStamp call) {
@@ -161,12 +227,14 @@ public final class Restores {
         }
     }
 
-    /** Also removes the earlier stamps and holds. */
-    private void store(Link link, long stamp) {
+    /** Also removes the holds and the earlier stamps, except the last generation's, which a rejoin compares. */
+    private void store(Link link, long stamp, Map<String, String> more) {
         LinkView view = broker.view();
         if (stamp > stamp(view, link)) {
-            Map<String, String> changes = new HashMap<>();
-            Stream.concat(names(view, link, STAMP), names(view, link, HELD)).forEach(name -> changes.put(name, ""));
+            Map<String, String> changes = new HashMap<>(more);
+            Stream.concat(names(view, link, STAMP), names(view, link, HELD))
+                    .filter(name -> !name.startsWith(STAMP + (link.generation() - 1) + "."))
+                    .forEach(name -> changes.put(name, ""));
             changes.put(prefix(STAMP, link) + stamp, "{}");
             Attachments.store(broker, link, changes);
         }
@@ -221,7 +289,7 @@ public final class Restores {
                         caller.principal() + " chose this restored cluster's records over the standby's.",
                         List.of(),
                         null)));
-        store(link, stamp);
+        store(link, stamp, new Acceptance(link.generation(), stamp, Acceptance.Stage.DONE).at(Acceptance.Stage.DONE));
         return Done.DONE;
     }
 

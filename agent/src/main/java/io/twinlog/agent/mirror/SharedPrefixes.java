@@ -26,13 +26,16 @@ final class SharedPrefixes {
     /**
      * Gives each described log the conflict that its records show. That blocks, for a round trip per halving, only where the
      * last shared batch differs.
+     *
+     * @param suspect whether either log may come from a backup, so that what cannot be compared counts as different
      */
     static <T> SourceLogs.Described prove(
             Broker broker,
             LinkSpec link,
             Map<T, Sources.Route> routes,
             Function<T, Leader> asker,
-            SourceLogs.Described described) {
+            SourceLogs.Described described,
+            boolean suspect) {
         List<@Nullable SourceLog> logs = new ArrayList<>(described.logs());
         List<Search> searches = new ArrayList<>();
         int index = 0;
@@ -41,7 +44,7 @@ final class SharedPrefixes {
             UnifiedLog log = asker.apply(asked.getKey()).log();
             Bisection bisection = source == null
                     ? null
-                    : contradiction(log, source, asked.getValue().sourceEpoch());
+                    : contradiction(log, source, asked.getValue().sourceEpoch(), suspect);
             if (source != null && bisection != null) {
                 searches.add(new Search(index, source, asked.getValue(), log, bisection));
             }
@@ -55,19 +58,33 @@ final class SharedPrefixes {
                             .filter(search -> !search.bisection().isDone())
                             .toList());
         }
-        searches.forEach(search -> logs.set(
-                search.index(), search.source().withConflict(search.bisection().firstDifference())));
-        return new SourceLogs.Described(described.state(), logs, described.stamp());
+        searches.forEach(search -> logs.set(search.index(), search.source().withConflict(conflict(search))));
+        return described.with(logs);
     }
 
-    private static @Nullable Bisection contradiction(UnifiedLog log, SourceLog source, int sourceEpoch) {
+    /** If the first record that both have differs, nothing vouches for those that the source has deleted before it. */
+    private static long conflict(Search search) {
+        long first = search.bisection().firstDifference();
+        return first <= search.source().log().lineage().start()
+                ? Math.min(first, search.log().logStartOffset())
+                : first;
+    }
+
+    private static @Nullable Bisection contradiction(
+            UnifiedLog log, SourceLog source, int sourceEpoch, boolean suspect) {
         Lineage own = Logs.lineage(log);
         long last = own.sharedEnd(source.log().lineage()) - 1;
         BatchId theirs = source.lastShared();
         BatchId ours = theirs != null && theirs.holds(last) ? BatchHeaders.idAt(log, last) : null;
         long start = Math.max(own.start(), source.log().lineage().start());
         if (theirs != null && ours != null) {
-            return ours.matches(theirs) ? null : new Bisection(start, ours.baseOffset());
+            if (!ours.matches(theirs)) {
+                return new Bisection(start, ours.baseOffset());
+            }
+            return ours.showsRecordsOf(theirs) ? null : ifDifferentBelow(log, start, ours.baseOffset());
+        }
+        if (suspect && last >= own.start()) {
+            return unvouched(log, start, last);
         }
         if (!log.config().compact || last < start) {
             return null;
@@ -77,8 +94,21 @@ final class SharedPrefixes {
         if (last + 1 < own.end() && own.position(own.end()).leaderEpoch() >= sourceEpoch) {
             return new Bisection(start, last);
         }
-        long left = theirs == null ? -1 : BatchHeaders.lastOffsetBetween(log, start, last);
+        return theirs == null ? null : ifDifferentBelow(log, start, last);
+    }
+
+    /** Compares the last batch that is left below an offset. */
+    private static @Nullable Bisection ifDifferentBelow(UnifiedLog log, long start, long offset) {
+        long left = BatchHeaders.lastOffsetBetween(log, start, offset);
         return left < 0 ? null : Bisection.ifDifferentAt(start, left);
+    }
+
+    /** After a restore, the last record that is left here differs unless the source shows the same. */
+    private static @Nullable Bisection unvouched(UnifiedLog log, long start, long last) {
+        long left = BatchHeaders.idAt(log, last) != null
+                ? last
+                : BatchHeaders.lastOffsetBetween(log, log.logStartOffset(), last);
+        return left < 0 ? null : Bisection.unlessSameAt(start, left);
     }
 
     private static void halve(Broker broker, LinkSpec link, List<Search> open) {

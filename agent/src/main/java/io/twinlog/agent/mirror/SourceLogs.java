@@ -39,20 +39,28 @@ final class SourceLogs {
      * @param eras those of the asker's log
      * @param end of the asker's log; 0 if it is empty
      * @param leaderOnly whether a replica that the asker's cluster may elect could still hold other records
+     * @param start the highest among the asker and its in-sync followers
      */
-    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras, long end, boolean leaderOnly) {}
+    record Wanted(PartitionId id, int sourceEpoch, List<Lineage.Era> eras, long end, boolean leaderOnly, long start) {}
 
     /**
      * @param logs in the order asked; null where the broker does not lead in that epoch, or has not cut the log yet
      * @param stamp see {@link Restores}
+     * @param earlierStamp the last that this cluster stored in the generation before
+     * @param accepted see {@link Acceptance#stamp}
      */
-    record Described(LinkState state, List<@Nullable SourceLog> logs, long stamp) {}
+    record Described(LinkState state, List<@Nullable SourceLog> logs, long stamp, long earlierStamp, long accepted) {
+        Described with(List<@Nullable SourceLog> others) {
+            return new Described(state, others, stamp, earlierStamp, accepted);
+        }
+    }
 
     /**
      * @param cut where this generation began; -1 if it did not begin with a cut
      * @param inDoubt whether the leader has yet to hear that all of the asker's replicas hold a prefix of its log
      * @param lastShared the last batch that the asker has too, to judge by epochs; null if it is gone
      * @param damagedNear that batch's end, if the headers there contradict each other
+     * @param expiredBelow what retention is free to delete, if the asker starts above this log; else 0
      */
     record SourceLog(
             Alignment.Log log,
@@ -60,16 +68,22 @@ final class SourceLogs {
             long cut,
             boolean inDoubt,
             @Nullable BatchId lastShared,
-            @Nullable Long damagedNear) {
+            @Nullable Long damagedNear,
+            long expiredBelow) {
+        /** The first offset that a copy must hold. */
+        long neededFrom() {
+            return Math.max(log.lineage().start(), expiredBelow);
+        }
+
         /** A partition that the new writer added has no cut, and shares nothing with one that the old writer added. */
         SourceLog forOldWriter(int generation) {
             boolean added = cut < 0 && log.lineage().belowBand(generation).isEmpty();
-            return added ? new SourceLog(log, highWatermark, 0, inDoubt, lastShared, damagedNear) : this;
+            return added ? new SourceLog(log, highWatermark, 0, inDoubt, lastShared, damagedNear, expiredBelow) : this;
         }
 
         SourceLog withConflict(long offset) {
             var contradicted = new Alignment.Log(log.lineage(), log.cleanedBelow(), Math.min(log.conflict(), offset));
-            return new SourceLog(contradicted, highWatermark, cut, inDoubt, lastShared, damagedNear);
+            return new SourceLog(contradicted, highWatermark, cut, inDoubt, lastShared, damagedNear, expiredBelow);
         }
     }
 
@@ -120,7 +134,12 @@ final class SourceLogs {
                     .ifPresent(leader -> leader.shared(
                             () -> true, () -> logs.set(index, describe(leader, wanted, cleanedBelow, cut))));
         }
-        return new Described(link.state(), logs, Restores.stamp(view, link));
+        return new Described(
+                link.state(),
+                logs,
+                Restores.stamp(view, link),
+                Restores.stamp(view, link, link.generation() - 1),
+                Acceptance.of(view, link).stamp());
     }
 
     private SourceLog describe(Leader leader, Wanted wanted, ToLongFunction<UnifiedLog> cleanedBelow, long cut) {
@@ -134,7 +153,8 @@ final class SourceLogs {
                 cut,
                 inDoubt,
                 headers.idAt(shared - 1),
-                headers.isDamaged(leader.localEpoch()) ? Long.valueOf(shared) : null);
+                headers.isDamaged(leader.localEpoch()) ? Long.valueOf(shared) : null,
+                wanted.start() > log.lineage().start() ? Retention.expiredBelow(leader.log()) : 0);
     }
 
     private Identified identify(IdentifyBatches call) {

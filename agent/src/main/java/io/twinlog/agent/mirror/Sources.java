@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -110,9 +111,14 @@ final class Sources {
         }
     }
 
-    /** @param routes all to one broker, each with the local leader that asks */
-    <T> SourceLogs.Described describe(Map<T, Route> routes, Function<T, Leader> asker) {
-        return SharedPrefixes.prove(broker, link, routes, asker, describe(broker, link, routes, asker));
+    /**
+     * @param routes all to one broker, each with the local leader that asks
+     * @param suspects see {@link Restores#suspects}
+     */
+    <T> SourceLogs.Described describe(
+            Map<T, Route> routes, Function<T, Leader> asker, Predicate<SourceLogs.Described> suspects) {
+        SourceLogs.Described described = describe(broker, link, routes, asker);
+        return SharedPrefixes.prove(broker, link, routes, asker, described, suspects.test(described));
     }
 
     static <T> SourceLogs.Described describe(
@@ -126,7 +132,8 @@ final class Sources {
                     route.sourceEpoch(),
                     own.eras(),
                     own.isEmpty() ? 0 : own.end(),
-                    !leader.speaksForAll()));
+                    !leader.speaksForAll(),
+                    leader.highestStart()));
         });
         Endpoint to = routes.values().iterator().next().endpoint();
         return call(broker, link, to, new SourceLogs.DescribeSources(link.name(), link.id(), wanted));

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.Lock;
 import kafka.cluster.Partition;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Makes every truncation of a linked log safe and cheap, on leaders and followers alike. */
@@ -68,7 +69,7 @@ final class Truncations {
     /**
      * Empties a follower that ends where its leader starts. The leader cannot tell whether those records were its own, and
      * Kafka would only hide them behind a log start, which a crash can lose. One that has simply kept up until all was
-     * deleted is spared, for its producers' sequence numbers.
+     * deleted keeps its producers' sequence numbers, and on a standby loses only its segments.
      */
     static void dropBelowLeadersStart(Broker broker, TopicPartition name, long leadersStart) {
         ReplicaManager replicas = broker.server().replicaManager();
@@ -82,6 +83,30 @@ final class Truncations {
             Partition partition = replicas.getPartitionOrException(name);
             partition.truncateFullyAndStartAt(end, false, Optional.empty());
             Moves.restart(replicas, partition);
+        } else if (end == leadersStart && Logs.isCopy(broker.view(), name.topic())) {
+            try {
+                log.updateHighWatermark(end);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            log.maybeIncrementLogStartOffset(end, LogStartOffsetIncrementReason.LeaderOffsetIncremented);
+            deleteSegmentsIfEmpty(log);
+        }
+    }
+
+    /** Kafka would keep the last segment behind the log's start, which a crash can take back. */
+    static void deleteSegmentsIfEmpty(UnifiedLog log) {
+        try {
+            synchronized (Internals.lock(log)) {
+                if (log.isEmpty() && log.activeSegment().size() > 0) {
+                    log.roll();
+                }
+            }
+            if (log.isEmpty()) {
+                log.deleteOldSegments();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

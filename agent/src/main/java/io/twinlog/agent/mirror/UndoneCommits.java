@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.CorruptSnapshotException;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.ProducerStateManager;
@@ -34,10 +35,19 @@ public final class UndoneCommits {
     static boolean spoil(UnifiedLog log, long cleanedBelow, long offset) {
         // Kafka writes the checkpoint only after it has replaced the segments.
         return cleanedBelow > offset
-                || (log.config().compact && Logs.hasHoleFrom(log, offset))
+                || (log.config().compact && (Logs.hasHoleFrom(log, offset) || endsInHole(log, offset)))
                 || (cleanedBelow > 0
                         && (undoesAbort(log, cleanedBelow, offset)
                                 || of(log, offset).stream().anyMatch(undone -> undone.firstOffset() < cleanedBelow)));
+    }
+
+    /** A replica that then copied this log could never reach its end. */
+    private static boolean endsInHole(UnifiedLog log, long offset) {
+        if (offset <= log.logStartOffset() || offset >= log.logEndOffset()) {
+            return false;
+        }
+        RecordBatch last = Logs.batchFrom(log, offset - 1);
+        return last == null || last.baseOffset() >= offset;
     }
 
     /** Without its marker, the producer's next commit takes in the records that the other replicas still hold. */

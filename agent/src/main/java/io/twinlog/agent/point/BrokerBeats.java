@@ -32,6 +32,7 @@ final class BrokerBeats {
     private final DecidedCommits decided;
     private final ReplicaCoverage coverage;
     private final SafeEffects effects;
+    private final EarlyAcks acks;
     private final Map<Source, LedExtents> extents = new ConcurrentHashMap<>();
 
     BrokerBeats(
@@ -39,7 +40,9 @@ final class BrokerBeats {
             Coordinator coordinator,
             DecidedCommits decided,
             ReplicaCoverage coverage,
-            SafeEffects effects) {
+            SafeEffects effects,
+            EarlyAcks acks) {
+        this.acks = acks;
         this.broker = broker;
         this.coordinator = coordinator;
         this.decided = decided;
@@ -94,12 +97,12 @@ final class BrokerBeats {
             throw new NoAnswer("broker " + broker.brokerId() + " does not mirror generation "
                     + call.source().generation());
         }
-        effects.hear(call.source(), call.safe());
+        effects.hear(link, call.safe());
         return extents(call.source()).report(view, link, call.after(), 0);
     }
 
     private LedExtents extents(Source source) {
-        return extents.computeIfAbsent(source, absent -> new LedExtents(broker, coordinator, coverage));
+        return extents.computeIfAbsent(source, absent -> new LedExtents(broker, coordinator, coverage, acks));
     }
 
     private static Link writing(LinkView view, Source source) {

@@ -3,6 +3,7 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.beat.BeatCalls.Report;
 import io.twinlog.core.beat.Extent;
 import io.twinlog.core.beat.Sent;
@@ -28,6 +29,7 @@ final class LedExtents {
     private final Broker broker;
     private final Coordinator coordinator;
     private final ReplicaCoverage coverage;
+    private final EarlyAcks acks;
     private final Sent sent = new Sent(ThreadLocalRandom.current().nextLong());
     private @Nullable ImageLayout listed;
     private List<Watched> watched = List.of();
@@ -51,7 +53,8 @@ final class LedExtents {
         }
     }
 
-    LedExtents(Broker broker, Coordinator coordinator, ReplicaCoverage coverage) {
+    LedExtents(Broker broker, Coordinator coordinator, ReplicaCoverage coverage, EarlyAcks acks) {
+        this.acks = acks;
         this.broker = broker;
         this.coordinator = coordinator;
         this.coverage = coverage;
@@ -121,24 +124,31 @@ final class LedExtents {
         }
         return layout.link().phase().writerSide()
                 ? written(layout.link(), each, new LedLog(partition, log.get()))
-                : copied(each, log.get());
+                : copied(layout.link(), each, log.get());
     }
 
     private Extent written(Link link, Watched each, LedLog led) {
         long start = led.log().logStartOffset();
-        if (start == each.extent.start() && led.log().highWatermark() == each.extent.replicated()) {
+        PartitionId id = each.led.partition();
+        long acknowledged = acks.end(id, led.log());
+        if (start == each.extent.start() && acknowledged == each.extent.replicated()) {
             return each.extent;
         }
-        PartitionId id = each.led.partition();
         boolean ready = Layout.isLog(id, Shadow.TRANSACTIONS)
                 ? coordinator.hasLoaded(id.index(), each.led.leaderEpoch())
                 : Layout.isLog(id) || broker.service(Openings.class).isOpen(link, led.partition());
         Mark mark = ready ? led.mark() : null;
-        return mark == null ? Extent.UNKNOWN : Extent.written(start, mark.offset(), mark.leaderEpoch());
+        if (mark == null) {
+            return Extent.UNKNOWN;
+        }
+        // Its high watermark has reached this leader's epoch, so what lies beyond is of that epoch.
+        return acknowledged > mark.offset()
+                ? Extent.written(start, acknowledged, each.led.leaderEpoch())
+                : Extent.written(start, mark.offset(), mark.leaderEpoch());
     }
 
     /** The epoch first and the cut last, so that neither speaks of records that came after the other. */
-    private Extent copied(Watched each, UnifiedLog log) {
+    private Extent copied(Link link, Watched each, UnifiedLog log) {
         Object end = log.logEndOffsetMetadata();
         long arrived = log.logEndOffset();
         int epoch = end == each.end && each.extent.isKnown()
@@ -149,6 +159,7 @@ final class LedExtents {
         long kept = Layout.isLog(each.led.partition())
                 ? replicated
                 : Math.min(replicated, coverage.readable(log).cutOffset());
-        return new Extent(log.logStartOffset(), kept, replicated, arrived, epoch);
+        Extent extent = new Extent(log.logStartOffset(), kept, replicated, arrived, epoch);
+        return broker.service(Mirror.class).isStranded(link, log) ? extent.stranded() : extent;
     }
 }

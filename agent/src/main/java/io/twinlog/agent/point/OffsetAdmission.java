@@ -42,7 +42,7 @@ final class OffsetAdmission {
         TxnOffsetCommitRequestData commit =
                 request.body(TxnOffsetCommitRequest.class).data();
         if (view.links().isEmpty()
-                || view.links().stream().anyMatch(link -> coversAll(link.spec(), commit.groupId()))) {
+                || view.links().stream().anyMatch(link -> coversAll(view, link.spec(), commit.groupId()))) {
             return false;
         }
         int coordinator = leaderOf(
@@ -76,8 +76,8 @@ final class OffsetAdmission {
         return true;
     }
 
-    private static boolean coversAll(LinkSpec link, String group) {
-        return link.topics().equals(NameFilter.ALL) && link.coversGroup(group);
+    private static boolean coversAll(LinkView view, LinkSpec link, String group) {
+        return link.topics().equals(NameFilter.ALL) && owns(view, link, group);
     }
 
     private static Set<String> owners(LinkView view, TxnOffsetCommitRequestData commit) {
@@ -92,7 +92,13 @@ final class OffsetAdmission {
     /** An offset crosses over only if one link covers both its topic and its group. */
     static String owner(LinkView view, String group, String topic) {
         Link link = view.linkOfTopic(topic);
-        return Admission.owner(link != null && link.spec().coversGroup(group) ? link : null);
+        return Admission.owner(link != null && owns(view, link.spec(), group) ? link : null);
+    }
+
+    /** A group that several links match belongs to the first. */
+    private static boolean owns(LinkView view, LinkSpec link, String group) {
+        Link owner = view.linkOfGroup(group);
+        return owner != null && owner.spec().id().equals(link.id());
     }
 
     /** Negative if there is none. */

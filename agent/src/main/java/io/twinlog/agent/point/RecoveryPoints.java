@@ -21,6 +21,7 @@ public final class RecoveryPoints implements Component {
     private final ReplicaCoverage coverage;
     private final StandbyPoints standby;
     private final BrokerBeats beats;
+    private final EarlyAcks acks;
 
     public RecoveryPoints(Broker broker) {
         Coordinator coordinator = new Coordinator(broker);
@@ -30,7 +31,8 @@ public final class RecoveryPoints implements Component {
         coverage = new ReplicaCoverage(broker);
         SafeEffects effects = new SafeEffects(broker);
         standby = new StandbyPoints(broker, coverage, effects);
-        beats = new BrokerBeats(broker, coordinator, decided, coverage, effects);
+        acks = new EarlyAcks(broker);
+        beats = new BrokerBeats(broker, coordinator, decided, coverage, effects, acks);
         beats.serve();
         new CoordinatorCalls(broker, coordinator, markers).serve();
         new LeaderCalls(broker, coverage).serve();
@@ -67,6 +69,7 @@ public final class RecoveryPoints implements Component {
         }
         if (delta.topicsDelta() != null) {
             coverage.replicasChanged();
+            acks.tidy(view);
         }
         standby.onMetadata();
     }

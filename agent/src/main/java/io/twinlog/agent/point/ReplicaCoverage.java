@@ -9,6 +9,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.Layout;
@@ -69,6 +70,13 @@ final class ReplicaCoverage implements Coverage {
         long end = log.logEndOffset();
         Replica replica = replica(log);
         return Math.min(end, replica.kept(mark(link, replica.id()), true).cutOffset());
+    }
+
+    @Override
+    public @Nullable Position marked(Link link, PartitionId partition) {
+        StoredPoint point = point(link);
+        Mark mark = point.generation() == link.state().localBand() - 1 ? point.mark(partition) : null;
+        return mark == null ? null : mark.position();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.mirror.Acceptance;
 import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
 import io.twinlog.core.beat.BeatCalls.Safe;
 import io.twinlog.core.beat.BeatCalls.Source;
@@ -22,6 +23,7 @@ import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class SafeEffects implements Effects {
     private static final Duration RECALL_LIMIT = Duration.ofSeconds(3);
 
-    private record Heard(Source source, Map<PartitionId, Mark> offsets, Positions starts) {}
+    private record Heard(Source source, long restore, Map<PartitionId, Mark> offsets, Positions starts) {}
 
     private record Kept(Source source, long untilNanos) {}
 
@@ -59,12 +61,19 @@ final class SafeEffects implements Effects {
         }
     }
 
-    void hear(Source source, Safe safe) {
+    void hear(Link link, Safe safe) {
+        Source source = followed(link);
+        long restore = restore(link);
+        if (Objects.requireNonNullElse(safe.restore(), restore) != restore) {
+            return;
+        }
         heard.compute(source.link(), (name, last) -> {
-            Map<PartitionId, Mark> offsets =
-                    new HashMap<>(last != null && last.source().equals(source) ? last.offsets() : Map.of());
+            Map<PartitionId, Mark> offsets = new HashMap<>(
+                    last != null && last.source().equals(source) && last.restore() == restore
+                            ? last.offsets()
+                            : Map.of());
             safe.offsets().byPartition().forEach((log, mark) -> offsets.merge(log, mark, Mark::max));
-            return new Heard(source, offsets, safe.starts());
+            return new Heard(source, restore, offsets, safe.starts());
         });
         keep(source, System.nanoTime(), safe.keptAgeMs());
     }
@@ -133,7 +142,12 @@ final class SafeEffects implements Effects {
 
     private Optional<Heard> heard(Link link) {
         return Optional.ofNullable(heard.get(link.name()))
-                .filter(last -> last.source().equals(followed(link)));
+                .filter(last -> last.source().equals(followed(link)) && last.restore() == restore(link));
+    }
+
+    /** What was safe before a restore was accepted is of another history. */
+    private long restore(Link link) {
+        return Acceptance.of(broker.view(), link, followed(link).generation()).stamp();
     }
 
     private static Optional<SafeOffsets> stored(LinkView view, Link link) {

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.mirror.Acceptance;
 import io.twinlog.core.Futures;
 import io.twinlog.core.beat.BeatFollower;
 import io.twinlog.core.beat.KeptUntil;
@@ -116,7 +117,10 @@ final class StandbyPoints {
     private @Nullable Following follower(Link link) {
         Following now = following.get(link.spec().id());
         if (now == null || now.link() == null) {
-            if (!broker.isDriver() || !link.phase().mirrors() || link.state().releasing()) {
+            if (!broker.isDriver()
+                    || !link.phase().mirrors()
+                    || link.state().releasing()
+                    || Acceptance.of(broker.view(), link).stage() == Acceptance.Stage.STOPPING) {
                 return null;
             }
             now = new Following(link);
@@ -132,6 +136,9 @@ final class StandbyPoints {
 
     private KeptUntil keptUntil(Link link) {
         Following now = following.get(link.spec().id());
+        if (now != null && now.beats.hasShrunk()) {
+            return KeptUntil.UNKNOWN;
+        }
         if (now != null) {
             effects.keptUntil(now.last, now.beats.keptUntilNanos());
         }
@@ -248,15 +255,17 @@ final class StandbyPoints {
         }
     }
 
-    /** One generation of one link, for as long as this broker drives it. */
+    /** One generation of one link, for as long as this broker drives it and no restore of its writer is accepted. */
     private final class Following implements Standby, BeatFollower.Surroundings {
         private final PointFollower points;
         private final BeatFollower beats;
+        private final Acceptance since;
         private Link last;
         private boolean ended;
 
         Following(Link link) {
             last = link;
+            since = Acceptance.of(broker.view(), link);
             points = new PointFollower(this, link.generation());
             beats = new BeatFollower(this, this, link);
         }
@@ -269,6 +278,11 @@ final class StandbyPoints {
         @Override
         public boolean speaksBeats() {
             return broker.view().protocol() >= ProtocolVersion.THIRD;
+        }
+
+        @Override
+        public long restore() {
+            return since.stamp();
         }
 
         @Override
@@ -288,14 +302,16 @@ final class StandbyPoints {
 
         @Override
         public @Nullable Link link() {
-            Link now = broker.view().link(last.name());
+            LinkView view = broker.view();
+            Link now = view.link(last.name());
             if (ended
                     || now == null
                     || !broker.isDriver()
                     || !now.phase().mirrors()
                     || now.state().releasing()
                     || !now.spec().id().equals(last.spec().id())
-                    || now.generation() != last.generation()) {
+                    || now.generation() != last.generation()
+                    || Acceptance.of(view, now).stamp() != since.stamp()) {
                 ended = true;
                 return null;
             }

@@ -132,6 +132,10 @@ public final class TestBroker {
         return broker;
     }
 
+    public static LinkView view(MetadataImage image) {
+        return new LinkView(image, null);
+    }
+
     public static void apply(Broker broker, MetadataImage image) {
         set(broker, "view", new LinkView(image, broker.view()));
     }

@@ -1,33 +1,21 @@
 package io.twinlog.agent.mirror;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import org.apache.kafka.common.utils.Utils;
 
 /** Runs seeds of {@link SimSchedule} on one thread, and shrinks those that fail. */
 final class LogSimulation implements AutoCloseable {
-    /** Kafka syncs many small files, which costs nothing in memory. */
-    private static final Path MEMORY = Path.of("/dev/shm");
-
-    private final Path folder;
     private final BiFunction<Long, BitSet, List<String>> schedule;
 
     @SuppressWarnings("unchecked")
-    LogSimulation(SimWeakening weakening) throws IOException, ReflectiveOperationException {
-        folder = Files.isWritable(MEMORY)
-                ? Files.createTempDirectory(MEMORY, "twinlog-simulation")
-                : Files.createTempDirectory("twinlog-simulation");
+    LogSimulation(SimWeakening weakening) throws ReflectiveOperationException {
         ClassLoader loader = new SimLoader(weakening);
         Thread.currentThread().setContextClassLoader(loader);
-        schedule = (BiFunction<Long, BitSet, List<String>>) loader.loadClass(SimSchedule.class.getName())
-                .getConstructor(Path.class)
-                .newInstance(folder);
+        schedule = (BiFunction<Long, BitSet, List<String>>)
+                loader.loadClass(SimSchedule.class.getName()).getConstructor().newInstance();
     }
 
     /** The broken promise's name, a colon and what was seen. */
@@ -57,8 +45,7 @@ final class LogSimulation implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         Thread.currentThread().setContextClassLoader(getClass().getClassLoader());
-        Utils.delete(folder.toFile());
     }
 }

@@ -20,23 +20,16 @@ class LogSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
     private static final long SEEDS = Long.getLong("simulation.seeds", 1000);
     private static final int THREADS = Integer.getInteger("simulation.threads", 4);
-    private static final String WEAKENINGS =
-            System.getProperty("simulation.weaken", "COMPACTION_ON_A_LOST_MARKER|RESTORED_WRITER_IS_FOLLOWED");
+    private static final String WEAKENINGS = System.getProperty(
+            "simulation.weaken",
+            "COMPACTION_ON_A_LOST_MARKER|RESTORED_WRITER_IS_FOLLOWED|COPY_LACKS_ITS_HEAD|SHORT_COPY_IS_OPENED"
+                    + "|LOST_MARK_IS_STILL_REQUIRED|A_HOLE_HIDES_A_RESTORE");
 
     private record Failure(long seed, String story) {}
 
     @Test
     void everyPromiseHolds() throws Exception {
         assertThat(search(SimWeakening.NONE)).isEmpty();
-    }
-
-    /** A restored writer holds an election, and the standby has compacted away the last batch that epochs say they share. */
-    @Test
-    void aHoleInTheCopyHidesNoRestore() throws Exception {
-        try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
-            assertThat(simulation.run(9737)).isEmpty();
-            assertThat(simulation.run(24568)).isEmpty();
-        }
     }
 
     static Stream<SimWeakening> weakenings() {

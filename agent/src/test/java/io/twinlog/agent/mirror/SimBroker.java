@@ -107,12 +107,13 @@ final class SimBroker {
         });
     }
 
-    /** Every record that has arrived counts as covered by the recovery point. */
+    /** A failover keeps every record that has arrived, also beyond the recovery point. */
     private void provideTheRest() {
         broker.provide(LostTails.class, new LostTails(broker));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
             case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
+            case "marked" -> cluster.world.point.mark(cluster);
             default -> true;
         }));
         broker.provide(ProducerNotes.class, TestBroker.blank(ProducerNotes.class));

@@ -4,6 +4,7 @@ import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
+import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.Replicas;
 
@@ -49,7 +51,7 @@ final class SimCluster {
     private MetadataImage image = MetadataImage.EMPTY;
     private Link link;
 
-    record Backup(MetadataImage image, Link link, List<Map<Path, byte[]>> disks) {}
+    record Backup(MetadataImage image, Link link, List<Map<Path, byte[]>> disks, long millis) {}
 
     SimCluster(String name, SimWorld world, List<SimKafka> kafkas, LinkSpec spec, Phase phase) {
         this.name = name;
@@ -93,6 +95,15 @@ final class SimCluster {
                 .anyMatch(attachment -> attachment.startsWith(attachmentPrefix));
     }
 
+    /** See {@link Restores}. */
+    long stamp() {
+        return Restores.stamp(view(), link);
+    }
+
+    LinkView view() {
+        return TestBroker.view(image);
+    }
+
     private Map<String, String> settings() {
         return image.configs().configMapForResource(LinkView.STATE);
     }
@@ -116,7 +127,20 @@ final class SimCluster {
     }
 
     private void change(int leader, int leaderEpoch, List<Integer> isr) {
-        publish(List.of(partition(leader, leaderEpoch, isr, state().partitionEpoch + 1)));
+        boolean unclean = leader > 0 && !isr().contains(leader);
+        SimBroker elected = leader > 0 && leader != state().leader && !unclean ? brokers.get(leader - 1) : null;
+        long committed = elected == null ? 0 : elected.log().highWatermark();
+        publish(List.of(partition(leader, leaderEpoch, isr, state().partitionEpoch + 1)
+                .setLeaderRecoveryState(
+                        (unclean ? LeaderRecoveryState.RECOVERING : LeaderRecoveryState.RECOVERED).value())));
+        SimPromises.require(
+                "clean-election-keeps-end",
+                elected == null
+                        || !holdsLease
+                        || elected.lostRecords
+                        || elected.log().logEndOffset() >= committed,
+                () -> elected + " went back from " + committed + " to "
+                        + elected.log().logEndOffset());
     }
 
     private List<Integer> isr() {
@@ -138,7 +162,10 @@ final class SimCluster {
     /** @param kind of the flip under way; null for none */
     void move(Phase phase, int generation, FlipReport.Kind kind, Map<String, String> attachments) {
         LinkState old = link.state();
-        Order order = kind == null ? null : new Order(new UUID(0, 0), kind, "simulation", false, 0, Map.of());
+        Order order = kind == null
+                ? null
+                : new Order(new UUID(0, 0), kind, "simulation", false, 0, Map.of())
+                        .keepingTransactions(kind == FlipReport.Kind.SWITCHOVER);
         var next = new LinkState(old.version() + 1, phase, generation, 0, old.arming(), old.agreement(), order, null);
         commit(new Link(link.spec(), next), attachments);
         int floor = EpochBands.firstEpoch(next.localBand());
@@ -211,6 +238,9 @@ final class SimCluster {
                     .findFirst()
                     .orElse(-1);
             change(next, state().leaderEpoch + 1, rest.isEmpty() ? isr() : rest);
+            if (next > 0) {
+                world.elected(leader(), false);
+            }
         } else if (!rest.isEmpty()) {
             change(state().leader, state().leaderEpoch, rest);
         }
@@ -220,9 +250,9 @@ final class SimCluster {
     /** Cleanly if the broker is in sync. */
     void elect(SimBroker broker) {
         boolean lossy = !isInSync(broker) || broker.lostRecords;
-        broker.lostRecords = false;
         change(broker.id, state().leaderEpoch + 1, isInSync(broker) ? isr() : List.of(broker.id));
-        world.promises.elected(broker, lossy);
+        broker.lostRecords = false;
+        world.elected(broker, lossy);
     }
 
     /** Kafka's rule for joining the ISR. */
@@ -261,7 +291,8 @@ final class SimCluster {
                 link,
                 brokers.stream()
                         .map(broker -> broker.call(broker.kafka::backup))
-                        .toList());
+                        .toList(),
+                SimEdges.wallMillis);
     }
 
     /** Leaves every broker down. */

@@ -68,6 +68,8 @@ final class SimFetcher {
                 && leader.log().highWatermark() < leader.log().logStartOffset()
                 && !follower.cluster.isInSync(follower);
         if (leader.up && !unsettled) {
+            follower.cluster.world.promises.noteReturn(follower, leader);
+            follower.cluster.world.promises.noteMissedTombstones(follower, leader);
             thread.doWork();
             SimPromises.require(
                     "followers-go-on",

@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import kafka.server.KafkaConfig;
 import kafka.server.ReplicaManager;
@@ -90,6 +89,7 @@ final class SimKafka {
                 .setBrokerTopicStats(new BrokerTopicStats())
                 .setLogDirFailureChannel(failures)
                 .build();
+        logs.producerStateManagerConfig().setProducerIdExpirationMs((int) SimWorld.HOUR_MILLIS);
         cleaner = new LogCleaner(new CleanerConfig(true), directories, currentLogs(), failures, SimEdges.TIME);
         TestBroker.set(logs, "cleaner", cleaner);
         Metrics metrics = new Metrics();
@@ -168,7 +168,9 @@ final class SimKafka {
         LogSegment last = log.activeSegment();
         int size = last.size();
         int kept = powerLoss.isPresent() && log.recoveryPoint() <= last.baseOffset()
-                ? powerLoss.get().nextInt(size + 1)
+                ? Math.max(
+                        powerLoss.get().nextInt(size + 1),
+                        SimDisk.syncedBytes(last.log().file()))
                 : size;
         replicas.allPartitions().remove(PARTITION);
         replicas.replicaFetcherManager().fetcherThreadMap().clear();
@@ -206,10 +208,8 @@ final class SimKafka {
         }
     }
 
-    private List<Path> files() throws IOException {
-        try (Stream<Path> all = Files.walk(folder)) {
-            return all.filter(Files::isRegularFile).toList();
-        }
+    private List<Path> files() {
+        return SimDisk.files(folder.toFile()).toList();
     }
 
     void flush() {

@@ -6,12 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -24,14 +26,20 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * replica must hold, whatever has been compacted or truncated. It uses none of mirroring's code.
  */
 final class SimLedger {
-    private final Map<Long, Entry> byTimestamp = new TreeMap<>();
+    private final Map<Key, Entry> entries = new LinkedHashMap<>();
+
+    /** A retry has its first copy's timestamp. */
+    private record Key(long timestamp, long offset, int epoch) {}
 
     /** A batch as it was written. Two are equal only if they are the same. */
     static final class Entry {
         final long base;
         final long next;
         final int epoch;
+        /** Of a transactional batch; -1 for any other. */
         final long producer;
+
+        final long timestamp;
         final Map<Long, Value> records;
         /** Null unless it is a marker. */
         final ControlRecordType marker;
@@ -42,7 +50,9 @@ final class SimLedger {
             base = batch.baseOffset();
             next = batch.nextOffset();
             epoch = batch.partitionLeaderEpoch();
-            producer = batch.producerId();
+            producer = batch.isTransactional() ? batch.producerId() : -1;
+
+            timestamp = batch.maxTimestamp();
             records = records(batch);
             marker = batch.isControlBatch()
                     ? ControlRecordType.parse(batch.iterator().next().key())
@@ -52,7 +62,8 @@ final class SimLedger {
 
         @Override
         public String toString() {
-            return base + "@" + (epoch >> 20) + "." + (epoch & 0xFFFFF) + (producer < 0 ? "" : "p" + producer)
+            return base + "@" + (epoch >> 20) + "." + (epoch & 0xFFFFF)
+                    + (producer < 0 ? "" : "p" + producer)
                     + (marker == null ? "" : marker.name().substring(0, 1));
         }
     }
@@ -75,6 +86,21 @@ final class SimLedger {
         return batches;
     }
 
+    /** The offsets in batches whose tombstones the cleaner may now remove. */
+    static Set<Long> expired(UnifiedLog log) {
+        return batches(log).stream()
+                .filter(batch -> batch.deleteHorizonMs().orElse(Long.MAX_VALUE) <= SimEdges.wallMillis)
+                .flatMap(batch -> records(batch).keySet().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Every record that a log holds, whatever its transaction's fate. */
+    static TreeMap<Long, Value> records(UnifiedLog log) {
+        TreeMap<Long, Value> all = new TreeMap<>();
+        batches(log).forEach(batch -> all.putAll(records(batch)));
+        return all;
+    }
+
     private static Map<Long, Value> records(RecordBatch batch) {
         Map<Long, Value> records = new TreeMap<>();
         if (!batch.isControlBatch()) {
@@ -86,17 +112,18 @@ final class SimLedger {
 
     /** A log's entries. A batch that is met for the first time was appended to this log. */
     List<Entry> read(UnifiedLog log) {
-        List<Entry> entries = new ArrayList<>();
+        List<Entry> held = new ArrayList<>();
         for (RecordBatch batch : batches(log)) {
-            Entry before = entries.isEmpty() ? null : entries.get(entries.size() - 1);
-            Entry entry = byTimestamp.get(batch.maxTimestamp());
+            Entry before = held.isEmpty() ? null : held.get(held.size() - 1);
+            Key key = new Key(batch.maxTimestamp(), batch.baseOffset(), batch.partitionLeaderEpoch());
+            Entry entry = entries.get(key);
             if (entry == null) {
                 entry = new Entry(batch, lastBelow(log, batch.baseOffset(), before));
-                byTimestamp.put(batch.maxTimestamp(), entry);
+                entries.put(key, entry);
             }
-            entries.add(entry);
+            held.add(entry);
         }
-        return entries;
+        return held;
     }
 
     /** A truncation can leave a log ending in tombstones that have expired. */
@@ -105,7 +132,7 @@ final class SimLedger {
             return lastHeld;
         }
         int epoch = log.leaderEpochCache().epochForOffset(end - 1).orElse(-1);
-        return byTimestamp.values().stream()
+        return entries.values().stream()
                 .filter(entry -> entry.next == end && entry.epoch == epoch)
                 .filter(entry -> Stream.iterate(entry, Objects::nonNull, later -> later.before)
                         .anyMatch(lastHeld::equals))
@@ -114,7 +141,7 @@ final class SimLedger {
     }
 
     List<Entry> all() {
-        return List.copyOf(byTimestamp.values());
+        return List.copyOf(entries.values());
     }
 
     /** All that was written up to a log's last batch, oldest first. */

@@ -16,7 +16,7 @@ import net.bytebuddy.jar.asm.Type;
 
 /**
  * Loads Kafka and the agent once more for one simulation: with mirroring's hooks woven in, and with its clock, threads and
- * sockets led to {@link SimEdges}. Nothing that ships has a switch for this, or for a {@link SimWeakening}.
+ * sockets led to {@link SimEdges}, and its files to {@link SimDisk}. Nothing that ships has a switch for this, or for a {@link SimWeakening}.
  */
 final class SimLoader extends ClassLoader {
     private static final String EDGES = "io/twinlog/agent/mirror/SimEdges";
@@ -42,6 +42,11 @@ final class SimLoader extends ClassLoader {
             "Feed.start",
             "Feeds.steer",
             "Homecoming.claim",
+            // The simulation decides what a loss of power takes.
+            "Utils.flushDir",
+            "Utils.flushDirIfExists",
+            "Utils.flushFileIfExists",
+            "ByteBufferUnmapper.unmap",
             "KafkaMetricsGroup.newGauge",
             "KafkaMetricsGroup.removeMetric");
 
@@ -81,24 +86,25 @@ final class SimLoader extends ClassLoader {
 
     private byte[] rewrite(String path, byte[] original) {
         String type = path.substring(path.lastIndexOf('/') + 1);
-        if (!path.startsWith("io/twinlog/") && !type.equals("KafkaMetricsGroup")) {
+        if (type.startsWith("SimDisk")) {
             return original;
         }
+        boolean own = path.startsWith("io/twinlog/");
         ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-        ClassVisitor visitor = new ClassVisitor(Opcodes.ASM9, writer) {
+        ClassVisitor visitor = new ClassVisitor(Opcodes.ASM9, new SimDiskCalls(writer)) {
             @Override
             public MethodVisitor visitMethod(
                     int access, String name, String descriptor, String signature, String[] thrown) {
                 MethodVisitor body = super.visitMethod(access, name, descriptor, signature, thrown);
                 String method = type + "." + name;
-                if (REPLACED.contains(method)) {
+                if (own && REPLACED.contains(method)) {
                     delegate(body, access, name, descriptor);
                 } else if (EMPTIED.contains(method) || weakening.removed.contains(method)) {
                     answer(body, descriptor, false);
                 } else if (weakening.removed.contains("!" + method)) {
                     answer(body, descriptor, true);
                 } else {
-                    return type.startsWith("Sim") ? body : withSimulatedClock(body);
+                    return !own || type.startsWith("Sim") ? body : withSimulatedClock(body);
                 }
                 body.visitMaxs(0, 0);
                 return null;

@@ -18,9 +18,17 @@ final class SimPromises {
     final SimLedger ledger = new SimLedger();
     /** Whether an election chose a replica whose compaction relied on what it never got, or lost. Nothing mends that. */
     boolean torn;
+    /** Whether Kafka itself has joined two histories on the writer. Nothing can be promised after that. */
+    boolean misledByKafka;
 
     /** The writer may then have compacted what the standby had said it would keep. */
-    private boolean standbyLostRecords;
+    boolean standbyLostRecords;
+
+    private boolean restored;
+    /** The standby must not drop these even where the restored writer has deleted their offsets. */
+    private final Set<Entry> notInBackup = new HashSet<>();
+
+    private final Set<Integer> keysAtRisk = new HashSet<>();
 
     private final Set<Entry> quarantined = new HashSet<>();
     /** What an old writer had and its successor did not. */
@@ -69,22 +77,26 @@ final class SimPromises {
         }
         boolean rejoins = standby.cluster.link().phase() == Phase.REJOINING;
         dropped.removeAll(ledger.history(writer.log()));
-        dropped.removeIf(entry -> entry.base < writer.log().logStartOffset() && !(rejoins && suffixes.contains(entry)));
+        dropped.removeIf(entry -> entry.base < writer.log().logStartOffset()
+                && !notInBackup.contains(entry)
+                && !(rejoins && suffixes.contains(entry)));
         require(
                 "last-copy-kept",
                 !writerWasRestored || dropped.isEmpty(),
                 () -> standby + " dropped " + dropped + " for a restored writer");
         dropped.removeAll(quarantined);
-        require("dropped-is-quarantined", torn || dropped.isEmpty(), () -> standby + " destroyed " + dropped);
+        require("dropped-is-quarantined", dropped.isEmpty(), () -> standby + " destroyed " + dropped);
     }
 
     /** @param before the whole copy that the standby's leader has just emptied, to copy the log again */
     void checkReplaced(SimBroker standby, List<Entry> before, boolean failoverWouldOpen) {
         SimBroker writer = standby.cluster.peer.leader();
         boolean wasPrefix = writer != null && ledger.history(writer.log()).containsAll(before);
+        // A copy that a restored writer can no longer vouch for goes to quarantine instead.
+        boolean unproven = restored && before.stream().anyMatch(quarantined::contains);
         require(
                 "last-copy-kept",
-                failoverWouldOpen || !wasPrefix || torn,
+                failoverWouldOpen || unproven || !wasPrefix || torn,
                 () -> standby + " has no copy for a failover");
     }
 
@@ -94,9 +106,79 @@ final class SimPromises {
         gone.retainAll(suffixes);
         gone.removeAll(quarantined);
         gone.removeAll(ledger.read(broker.log()));
-        gone.removeIf(entry ->
-                entry.producer >= 0 || (standbyLostRecords && broker.log().config().compact));
+        gone.removeIf(entry -> standbyLostRecords && broker.log().config().compact);
         require("suffix-kept-until-rejoin", gone.isEmpty(), () -> broker + " removed " + gone);
+    }
+
+    /**
+     * A cleaner whose map is full starts the time of tombstones that it has not read. Hours later it removes one together
+     * with its value, and in any Kafka a replica that is being copied just then keeps the value.
+     *
+     * @param before the records that a replica held before it compacted
+     * @param expired the offsets of those whose time had run out
+     */
+    void compacted(SimBroker broker, Map<Long, Value> before, Set<Long> expired) {
+        if (broker.cluster.state().isr.length < broker.cluster.brokers.size()) {
+            Map<Long, Value> after = SimLedger.records(broker.log());
+            Set<Integer> removed = new HashSet<>();
+            before.forEach((offset, value) -> {
+                if (!after.containsKey(offset)
+                        && !removed.add(value.key())
+                        && value.tombstone()
+                        && expired.contains(offset)) {
+                    keysAtRisk.add(value.key());
+                }
+            });
+        }
+    }
+
+    /** The offset of each key's last value. */
+    private Map<Integer, Long> latest(Map<Long, Value> records) {
+        Map<Integer, Long> latest = SimLedger.latest(records);
+        latest.keySet().removeAll(keysAtRisk);
+        return latest;
+    }
+
+    /**
+     * A leader that was copied after compaction files an epoch from its first batch that is left. In any Kafka, a follower
+     * that returns with a discarded tail then keeps the part of it that lies in that gap.
+     */
+    void noteReturn(SimBroker follower, SimBroker leader) {
+        UnifiedLog log = leader.log();
+        if (log.config().compact
+                && leader.cluster.link().phase().writerSide()
+                && !leader.cluster.isInSync(follower)
+                && leader.mirror.gaps.below(log) > 0) {
+            List<Entry> history = ledger.history(log);
+            ledger.read(follower.log()).stream()
+                    .filter(entry -> !history.contains(entry) && !suffixes.contains(entry))
+                    .findFirst()
+                    .ifPresent(tail -> misledByKafka |= history.stream()
+                            .anyMatch(entry -> entry.base == tail.base
+                                    && entry.epoch
+                                            != log.leaderEpochCache()
+                                                    .epochForOffset(entry.base)
+                                                    .orElse(-1)));
+        }
+    }
+
+    /** In any Kafka, a follower that is being copied keeps a value if its next leader has removed the tombstone already. */
+    void noteMissedTombstones(SimBroker follower, SimBroker leader) {
+        UnifiedLog log = leader.log();
+        if (log.config().compact && leader.cluster.holdsLease && !leader.cluster.isInSync(follower)) {
+            Map<Long, Value> committed = SimLedger.committed(ledger.history(log));
+            Map<Long, Value> held = SimLedger.records(log);
+            Map<Integer, Long> last = new HashMap<>();
+            committed.forEach((offset, value) -> last.put(value.key(), offset));
+            for (int key : SimLedger.latest(SimLedger.records(follower.log())).keySet()) {
+                long offset = last.getOrDefault(key, -1L);
+                if (offset >= follower.log().logEndOffset()
+                        && committed.get(offset).tombstone()
+                        && !held.containsKey(offset)) {
+                    keysAtRisk.add(key);
+                }
+            }
+        }
     }
 
     void elected(SimBroker leader, boolean lossy) {
@@ -109,9 +191,22 @@ final class SimPromises {
         }
     }
 
+    /** @param handedOver what the old writer had when it gave way */
+    void checkSwitchover(SimBroker writer, List<Entry> handedOver) {
+        List<Entry> history = ledger.history(writer.log());
+        require(
+                "switchover-keeps-all",
+                history.isEmpty() || handedOver.isEmpty() || history.equals(handedOver),
+                () -> writer + " opened with " + history + ", not " + handedOver);
+    }
+
     /** A backup holds what it holds. */
-    void writerRestored() {
+    void writerRestored(long backupMillis, boolean known) {
+        ledger.all().stream()
+                .filter(entry -> known && entry.timestamp > backupMillis)
+                .forEach(notInBackup::add);
         lostTails.clear();
+        restored = true;
     }
 
     private void checkNoSuffix(SimBroker writer) {
@@ -134,6 +229,7 @@ final class SimPromises {
 
     void promoted(SimBroker writer, long cut) {
         List<Entry> held = ledger.read(writer.log());
+        notInBackup.clear();
         List<Entry> back = held.stream().filter(lostTails::contains).toList();
         require("lost-tail-stays-lost", back.isEmpty(), () -> writer + " was promoted with " + back);
         require("opened-whole", torn || isWhole(writer.log()), () -> writer + " was promoted without some keys");
@@ -166,12 +262,23 @@ final class SimPromises {
         Set<Long> undecided = new HashSet<>();
         open.values().forEach(entries -> entries.forEach(entry -> undecided.addAll(entry.records.keySet())));
         return consumed.keySet().containsAll(undecided)
-                && SimLedger.latest(committed).equals(SimLedger.latest(without(consumed, undecided)));
+                && latest(committed).equals(latest(without(consumed, undecided)));
     }
 
     private static Map<Long, Value> without(Map<Long, Value> records, Set<Long> offsets) {
         records.keySet().removeAll(offsets);
         return records;
+    }
+
+    /** A replica of the standby that is in sync starts no later than the writer's first batch that has not expired. */
+    void checkHead(SimBroker writer, SimBroker replica) {
+        List<Entry> lacking = ledger.read(writer.log()).stream()
+                .filter(entry -> Math.max(entry.base, writer.log().logStartOffset())
+                        < replica.log().logStartOffset())
+                .filter(entry ->
+                        writer.log().config().compact || SimEdges.wallMillis - entry.timestamp <= SimWorld.HOUR_MILLIS)
+                .toList();
+        require("head-kept", lacking.isEmpty(), () -> replica + " lacks " + lacking);
     }
 
     /** Once all is calm, and the writer has ended its own transactions. */
@@ -180,26 +287,21 @@ final class SimPromises {
         UnifiedLog log = replica.log();
         List<Entry> history = ledger.history(writer.log());
         require("same-offsets", history.equals(ledger.history(log)), () -> replica + " ends unlike " + writer);
-        // A crash can take a log's start back, but not that of its epochs.
-        long filedFrom = log.leaderEpochCache().earliestEntry().orElseThrow().startOffset();
         for (Entry entry : ledger.read(log)) {
             require(
                     "epochs-filed",
-                    (entry.next <= filedFrom && !log.config().compact)
-                            || log.leaderEpochCache()
-                                            .epochForOffset(entry.next - 1)
-                                            .orElse(-1)
-                                    == entry.epoch,
+                    log.leaderEpochCache().epochForOffset(entry.next - 1).orElse(-1) == entry.epoch,
                     () -> replica + " has " + log.leaderEpochCache().epochEntries() + " on file for " + entry);
         }
-        // A known limit: a leader cannot end a transaction whose records were all deleted before it got them.
-        boolean unknownToWriter = !log.config().compact
+        // A torn writer cannot end a transaction of which compaction has left it no record.
+        List<Entry> written = ledger.read(writer.log());
+        boolean unknownToWriter = torn
                 && log.activeProducers().stream()
                         .allMatch(producer ->
-                                producer.currentTxnStartOffset() < writer.log().logStartOffset());
+                                written.stream().noneMatch(entry -> entry.base == producer.currentTxnStartOffset()));
         require(
                 "open-transactions-end",
-                log.lastStableOffset() == log.logEndOffset() || unknownToWriter || torn,
+                log.lastStableOffset() == log.logEndOffset() || unknownToWriter,
                 () -> replica + " is stable only up to " + log.lastStableOffset());
         long start = Math.max(
                 history.get(0).base, Math.max(log.logStartOffset(), writer.log().logStartOffset()));
@@ -212,7 +314,7 @@ final class SimPromises {
         } else if (!torn) {
             require(
                     "latest-value-kept",
-                    SimLedger.latest(expected).equals(SimLedger.latest(consumed)),
+                    latest(expected).equals(latest(consumed)),
                     () -> replica + " shows " + SimLedger.latest(consumed) + ", not " + SimLedger.latest(expected));
         }
     }

@@ -5,10 +5,11 @@ import static io.twinlog.agent.mirror.SimPromises.require;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.NodeSettings;
 import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Phase;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
@@ -59,6 +61,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         ELECT_UNCLEANLY(3),
         LINE(2),
         FAIL_OVER(2),
+        FENCE(1),
+
         DRIVE(8),
         WAIT_HOURS(2),
         BACK_UP(1),
@@ -72,7 +76,11 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         LOSE_FOR_LONG(2),
         RETURN(2),
         REPLACE_DISK(2),
-        LONG_OUTAGE(1);
+        LONG_OUTAGE(1),
+        SWITCH_OVER(2),
+        FALL_BEHIND_AND_LEAD(1),
+        DELETE_UNHEARD(2),
+        MISS_A_FLIP_AND_LEAD(1);
 
         final int weight;
 
@@ -81,19 +89,22 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         }
     }
 
-    public SimSchedule(Path folder) throws IOException, ReflectiveOperationException {
+    public SimSchedule() throws IOException, ReflectiveOperationException {
         Object defaults = Private.method(NodeSettings.class, "of", String.class).invoke(null, (Object) null);
         Private.field(Agent.class, "settings").set(null, defaults);
         for (int i = 0; i < 6; i++) {
-            kafkas.add(new SimKafka(i % 3 + 1, folder.resolve("broker-" + i)));
+            kafkas.add(new SimKafka(i % 3 + 1, Path.of("/broker-" + i)));
         }
     }
 
     @Override
     public List<String> apply(Long seed, BitSet skipped) {
+        SimFile.unmapAll();
         SplittableRandom random = new SplittableRandom(seed);
         standbyCompacts = random.nextBoolean();
-        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts);
+        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1");
+        world.transactional = List.of(3, 3, 8).get(random.nextInt(3));
+        world.tombstones = List.of(2, 2, 5).get(random.nextInt(3));
         backup = null;
         away.clear();
         tellsStory = !skipped.isEmpty();
@@ -110,6 +121,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             world.converge();
             return List.of();
         } catch (SimPromises.Broken broken) {
+            if (world.promises.misledByKafka) {
+                return List.of();
+            }
             story.add(0, broken.getMessage());
         } catch (RuntimeException e) {
             story.add(
@@ -155,6 +169,11 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             }
             case LINE -> SimEdges.lineIsCut = !SimEdges.lineIsCut;
             case FAIL_OVER -> world.beginFailover();
+            case FENCE -> world.beginSwitchover();
+            case SWITCH_OVER -> switchOver();
+            case DELETE_UNHEARD -> deleteUnheard(random);
+            case MISS_A_FLIP_AND_LEAD -> missAFlipAndLead(random);
+            case FALL_BEHIND_AND_LEAD -> fallBehindAndLead(random);
             case DRIVE -> world.drive();
             case ACCEPT_RESTORE -> world.acceptRestore();
             case WAIT_HOURS -> waitHours();
@@ -191,7 +210,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
                     broker.kafka.flush();
                     broker.kafka.checkpoint();
                 });
-            case DELETE -> deleteRecords(random);
+            case DELETE -> deleteRecords(random.nextInt(6));
             case CRASH ->
                 cluster.crash(
                         random.nextBoolean() || cluster.leader() == null ? broker : cluster.leader(),
@@ -233,6 +252,49 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     private void flipAndRejoin() {
         SimEdges.lineIsCut = false;
         world.beginFailover();
+        finishFlip();
+    }
+
+    private void switchOver() {
+        SimEdges.lineIsCut = false;
+        world.beginSwitchover();
+        rounds(4);
+        finishFlip();
+    }
+
+    /** The writer's application deletes what it has consumed, and a failover undoes that. */
+    private void deleteUnheard(RandomGenerator random) {
+        SimEdges.lineIsCut = true;
+        burst(random);
+        rounds(3);
+        deleteRecords(random.nextInt(3) * 8);
+        rounds(1);
+        world.beginFailover();
+        world.drive();
+        burst(random);
+        burst(random);
+    }
+
+    /** A replica returns with a note, follows a log whose records are all deleted, and is elected cleanly. */
+    private void missAFlipAndLead(RandomGenerator random) {
+        SimCluster cluster = world.standby;
+        SimBroker absent = cluster.brokers.get(random.nextInt(3));
+        if (!absent.up || cluster.state().isr.length < 2) {
+            return;
+        }
+        cluster.crash(absent, Optional.empty());
+        switchOver();
+        burst(random);
+        rounds(3);
+        deleteRecords(0);
+        cluster.start(absent);
+        rounds(4);
+        if (cluster.isInSync(absent)) {
+            cluster.elect(absent);
+        }
+    }
+
+    private void finishFlip() {
         for (int i = 0; i < 8 && world.isFlipping(); i++) {
             world.drive();
             rounds(2);
@@ -244,6 +306,25 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             broker.cluster.crash(broker, Optional.empty());
             away.add(broker);
         }
+    }
+
+    /** The others go on and compact with what a replica of the writer never gets, and then it is elected. */
+    private void fallBehindAndLead(RandomGenerator random) {
+        SimCluster writer = world.writer;
+        SimBroker behind = writer.brokers.get(random.nextInt(3));
+        burst(random);
+        rounds(3);
+        writer.live().forEach(each -> each.run(() -> roll(each.log())));
+        if (!behind.up || writer.state().isr.length < 2) {
+            return;
+        }
+        writer.crash(behind, Optional.empty());
+        burst(random);
+        rounds(4);
+        world.doAllChores();
+        writer.live().forEach(each -> clean(each, random));
+        writer.start(behind);
+        electUncleanly(behind);
     }
 
     private void bringBack(RandomGenerator random) {
@@ -299,14 +380,13 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     private void clean(SimBroker broker, RandomGenerator random) {
-        // What a restored writer has compacted or deleted before its standby looks cannot be compared.
-        if (world.awaitsComparison && broker.cluster == world.writer) {
-            return;
-        }
         List<SimLedger.Entry> before = world.promises.ledger.read(broker.log());
         broker.run(() -> {
             if (world.topic.compact) {
+                var records = SimLedger.records(broker.log());
+                Set<Long> expired = SimLedger.expired(broker.log());
                 broker.kafka.compact(random.nextInt(3) == 0 ? 3 + random.nextInt(3) : 64, random.nextInt(4) > 0);
+                world.promises.compacted(broker, records, expired);
             } else if (!broker.cluster.holdsLease
                     || broker.cluster.live().stream().noneMatch(SimSchedule::hasOpenTransaction)) {
                 broker.log().deleteOldSegments();
@@ -322,10 +402,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         return broker.log().firstUnstableOffset().isPresent();
     }
 
-    private void deleteRecords(RandomGenerator random) {
+    private void deleteRecords(int left) {
         SimBroker leader = world.writer.leader();
         if (leader != null && !world.topic.compact && leader.takesWrites(world.writer.link())) {
-            long offset = Math.max(0, leader.log().lastStableOffset() - random.nextInt(6));
+            long offset = Math.max(0, leader.log().lastStableOffset() - left);
             leader.run(() -> leader.log()
                     .maybeIncrementLogStartOffset(offset, LogStartOffsetIncrementReason.ClientRecordDeletion));
         }
@@ -368,10 +448,15 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             world.writer.expandIsr();
             world.standby.expandIsr();
         }
+        // The kernel has long written it all by then.
+        world.brokers().stream()
+                .filter(broker -> broker.up)
+                .forEach(broker ->
+                        broker.run(() -> broker.log().activeSegment().log().flush()));
         SimEdges.wallMillis += 2 * SimWorld.HOUR_MILLIS;
     }
 
-    /** Only to a backup that is older than the standby's stamp. A later one counts as a loss of power. */
+    /** A backup that has the standby's stamp is of the last second, and counts as a loss of power. */
     private void restore(RandomGenerator random) {
         if (backup == null
                 || world.isFlipping()
@@ -380,19 +465,26 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         }
         SimEdges.lineIsCut = false;
         world.startAll();
-        world.doAllChores();
-        world.doAllChores();
+        int epoch = backup.image().topics().getPartition(TestBroker.TOPIC_ID, 0).leaderEpoch;
+        if (epoch < world.writer.state().leaderEpoch || random.nextBoolean()) {
+            world.doAllChores();
+            world.doAllChores();
+        }
         world.writer.restore(backup);
         // Only in this way do its connections end.
         world.standby.leader().feed();
-        world.promises.writerRestored();
-        world.writerWasRestored = true;
-        world.awaitsComparison = true;
+        world.writerWasRestored = world.writer.stamp() < world.standby.stamp();
+        world.promises.writerRestored(backup.millis(), world.writerWasRestored);
+
         // Its clients come back first, and write under epochs that the standby may hold too.
         if (random.nextBoolean()) {
             world.startAll();
             burst(random);
             burst(random);
+            if (random.nextInt(3) == 0) {
+                // It compacts or expires before its standby has looked.
+                longOutage(random);
+            }
             rounds(3);
         }
     }
@@ -436,12 +528,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     private static void flip(LogSegment segment, int position, int bit) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(segment.log().file(), "rw")) {
-            file.seek(position);
-            int old = file.read();
-            file.seek(position);
-            file.write(old ^ bit);
-        }
+        Path file = segment.log().file().toPath();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[position] ^= (byte) bit;
+        Files.write(file, bytes);
     }
 
     private String describe() {

@@ -6,7 +6,7 @@ import java.util.Set;
 enum SimWeakening {
     NONE(),
     FOLLOWER_KEEPS_A_REUSED_EPOCH("Plan.dropsReusedEpochs"),
-    PARTIAL_COPY_REPLACES_A_WHOLE_ONE("Aligner.replacesWholeCopy"),
+    PARTIAL_COPY_REPLACES_A_WHOLE_ONE("Planner.replacesWholeCopy"),
     EPOCHS_STAY_CUT_OFF("EpochCheckpoints.recoverEarliest"),
     FOLLOWER_HIDES_ANOTHER_HISTORY("Truncations.dropBelowLeadersStart"),
     EXPIRED_PRODUCERS_ARE_NOT_REBUILT("Truncations.rebuildProducersAfter"),
@@ -31,7 +31,18 @@ enum SimWeakening {
     EPOCHS_ALONE_PROVE_A_PREFIX("SharedPrefixes.contradiction"),
     RESTORED_WRITER_IS_FOLLOWED("!Restores.mayDrop"),
     DAMAGE_PASSES_FOR_COMPACTION("BatchHeaders.isDamaged"),
-    SUFFIX_STAYS_BEHIND_THE_LOG_START("Plan.dropsSuffixOnly");
+    SUFFIX_STAYS_BEHIND_THE_LOG_START("Plan.dropsSuffixOnly"),
+    COPY_LACKS_ITS_HEAD("Planner.lacksHead", "Copy.lacksHead", "Plan.lowersStart", "Absences.lacksHead"),
+    SHORT_COPY_IS_OPENED("!LostMarks.isHeld"),
+    LOST_MARK_IS_STILL_REQUIRED("LostMarks.note"),
+    POINT_OUTLIVES_A_RESTORE("Restores.canStartAfresh"),
+    NOTE_SHORTENS_AN_EMPTY_LOG("Elections.isSpared"),
+    RECOVERY_HIDES_A_LOST_ABORT("Internals.endOfAbortsAcross"),
+    DELETED_TRANSACTION_STAYS_OPEN("DeletedTransactions.forget"),
+    HALF_COPIED_REPLICA_IS_OPENED("InheritedGaps.isHalfCopied"),
+    LOG_START_HIDES_A_LOST_TAIL("Planner.endsUnvouched"),
+    LOG_ENDS_IN_A_GAP("UndoneCommits.endsInHole"),
+    A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */
     @SuppressWarnings("ImmutableEnumChecker")

@@ -34,18 +34,30 @@ final class SimWorld {
     private static final int CALM_ROUNDS = 400;
 
     final SimPromises promises = new SimPromises();
+    final SimPoint point = new SimPoint();
     final LogConfig topic;
     SimCluster writer;
     SimCluster standby;
     int answerBytes = Integer.MAX_VALUE;
     /** Until the operator has chosen a copy. */
     boolean writerWasRestored;
-    /** Until the standby has aligned with a restored writer, or replaced it and seen it rejoin. */
-    boolean awaitsComparison;
 
-    SimWorld(List<SimKafka> kafkas, boolean compacted, boolean segmentsLookOld) {
-        // The standby judges a segment's age by its file, which has the real time.
-        SimEdges.wallMillis = segmentsLookOld ? 1L << 42 : 1L << 39;
+    /** Of ten writes, how many are a transaction's, and of ten records how many are tombstones. */
+    int transactional = 3;
+
+    int tombstones = 2;
+    /** Transactional producers get new IDs after each. */
+    private int failovers;
+
+    private long finalPoint;
+    /** Whether a switchover opened below its final point. Only an operator does that, who also ends what then hangs. */
+    private boolean openedShort;
+    /** In a switchover, the old writer's history; empty once the standby has lost records in an election. */
+    private List<SimLedger.Entry> handedOver = List.of();
+
+    SimWorld(List<SimKafka> kafkas, boolean compacted, boolean segmentsLookOld, String indexBytes) {
+        // The standby judges a segment's age by its file.
+        SimEdges.wallMillis = segmentsLookOld ? 2 * SimFile.WRITTEN_MILLIS : SimFile.WRITTEN_MILLIS / 4;
         SimEdges.lineIsCut = false;
         topic = new LogConfig(Map.of(
                 "cleanup.policy",
@@ -57,9 +69,9 @@ final class SimWorld {
                 "min.cleanable.dirty.ratio",
                 "0",
                 "index.interval.bytes",
-                "256",
+                indexBytes,
                 "segment.index.bytes",
-                "1024"));
+                String.valueOf(SimFile.INDEX_BYTES)));
         LinkSpec spec = TestBroker.mirrored("link").spec();
         writer = new SimCluster("east", this, kafkas.subList(0, 3), spec, Phase.WRITING);
         standby = new SimCluster("west", this, kafkas.subList(3, 6), spec, Phase.FOLLOWING);
@@ -80,7 +92,7 @@ final class SimWorld {
         brokers().stream().filter(broker -> broker.up).forEach(broker -> broker.crash(Optional.empty()));
     }
 
-    private SimBroker openLeader() {
+    SimBroker openLeader() {
         SimBroker leader = writer.leader();
         return leader != null && leader.takesWrites(writer.link()) ? leader : null;
     }
@@ -93,28 +105,34 @@ final class SimWorld {
         }
         long producer = producer(random.nextInt(PRODUCERS));
         int kind = random.nextInt(10);
-        if (kind < 3 && isOpen(leader, producer)) {
+
+        if (kind < transactional && isOpen(leader, producer) && random.nextInt(4) > 0) {
             end(leader, producer, random.nextInt(3) == 0 ? ControlRecordType.ABORT : ControlRecordType.COMMIT);
             return;
         }
-        long now = SimEdges.currentTimeMillis();
-        SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(3)];
-        for (int i = 0; i < records.length; i++) {
-            byte[] key = {(byte) random.nextInt(KEYS)};
-            records[i] = new SimpleRecord(now, key, random.nextInt(5) == 0 ? null : new byte[1]);
-        }
+        SimpleRecord[] records = records(random);
         long offset = leader.log().logEndOffset();
         int epoch = writer.state().leaderEpoch;
         append(
                 leader,
-                kind < 3
+                kind < transactional
                         ? MemoryRecords.withTransactionalRecords(
                                 offset, Compression.NONE, producer, (short) 0, 0, epoch, records)
                         : MemoryRecords.withRecords(offset, Compression.NONE, epoch, records));
     }
 
+    SimpleRecord[] records(RandomGenerator random) {
+        long now = SimEdges.currentTimeMillis();
+        SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(3)];
+        for (int i = 0; i < records.length; i++) {
+            byte[] key = {(byte) random.nextInt(KEYS)};
+            records[i] = new SimpleRecord(now, key, random.nextInt(10) < tombstones ? null : new byte[1]);
+        }
+        return records;
+    }
+
     private long producer(int number) {
-        return (long) writer.link().generation() * PRODUCERS + number;
+        return (long) failovers * PRODUCERS + number;
     }
 
     private static boolean isOpen(SimBroker leader, long producer) {
@@ -151,7 +169,7 @@ final class SimWorld {
         boolean aligns = leader.copy().map(Copy::tap).filter(Tap::isLive).isEmpty();
         List<SimLedger.Entry> before = aligns ? promises.ledger.read(leader.log()) : List.of();
         long start = leader.log().logStartOffset();
-        boolean wasWhole = !standby.has("refill.");
+        boolean wasWhole = !isPartial();
         leader.tend();
         if (aligns && (leader.log().logStartOffset() == start || leader.log().isEmpty())) {
             promises.checkDropped(leader, before, writerWasRestored);
@@ -159,7 +177,6 @@ final class SimWorld {
                 promises.checkReplaced(leader, before, cut(leader, true) != null);
             }
         }
-        awaitsComparison &= leader.copy().map(Copy::tap).filter(Tap::isLive).isEmpty();
         leader.feed();
     }
 
@@ -172,7 +189,61 @@ final class SimWorld {
 
     /** Whether the writer is a cluster that has been deposed, or the standby one that has yet to rejoin. */
     boolean isFlipping() {
-        return standby.link().phase() != Phase.FOLLOWING;
+        return standby.link().phase() != Phase.FOLLOWING || writer.link().phase() == Phase.FENCED;
+    }
+
+    void elected(SimBroker leader, boolean lossy) {
+        promises.elected(leader, lossy);
+
+        if (leader.cluster == writer) {
+            point.writerElected(promises.ledger.history(leader.log()));
+        }
+        handedOver = lossy && leader.cluster == standby ? List.of() : handedOver;
+    }
+
+    /** Its check refuses while the standby keeps records from a restored writer. */
+    void beginSwitchover() {
+        if (!isFlipping() && !writerWasRestored) {
+            writer.move(Phase.FENCED, writer.link().generation(), FlipReport.Kind.SWITCHOVER, Map.of());
+        }
+    }
+
+    /** Or reopens, if the standby has not reached the writer's end. */
+    private void handOver() {
+        int generation = writer.link().generation();
+        SimBroker old = writer.leader();
+        SimBroker next = standby.leader();
+        if (old == null || next == null || SimEdges.lineIsCut || !hasReached(next, old) || !isFit(next)) {
+            writer.move(Phase.WRITING, generation, null, Map.of());
+            return;
+        }
+        handedOver = promises.ledger.history(old.log());
+        standby.brokers.stream()
+                .filter(each -> each.up && standby.isInSync(each))
+                .forEach(each -> promises.checkHead(old, each));
+        finalPoint = old.log().logEndOffset();
+        writer.holdsLease = false;
+        writer.move(Phase.REJOINING, generation + 1, FlipReport.Kind.SWITCHOVER, Map.of());
+        standby.move(Phase.PROMOTING, generation, FlipReport.Kind.SWITCHOVER, Map.of());
+    }
+
+    private boolean isFit(SimBroker next) {
+        Steps.Cut rehearsed = next.serve(new Steps.CutPartitions(standby.link().at(), null, true, true));
+        return rehearsed.unfit().isEmpty()
+                && !rehearsed.positions().byPartition().isEmpty();
+    }
+
+    /** The final point names an offset and its epoch, and a partition that is closed gives none. */
+    static boolean hasReached(SimBroker copy, SimBroker source) {
+        long end = source.log().logEndOffset();
+        return copy.copy()
+                        .map(Copy::tap)
+                        .filter(tap -> tap.isLive() && tap.route().sourceEpoch() == source.cluster.state().leaderEpoch)
+                        .isPresent()
+                && source.call(() -> source.mirror.isOpen(source.cluster.link(), source.partition))
+                && source.log().highWatermark() == end
+                && copy.log().logEndOffset() == end
+                && copy.log().highWatermark() == end;
     }
 
     /** As an operator would, only if a dry run says that the partition would open. */
@@ -195,7 +266,9 @@ final class SimWorld {
     void drive() {
         SimBroker leader = standby.leader();
         Phase phase = standby.link().phase();
-        if (phase == Phase.WRITING && !SimEdges.lineIsCut) {
+        if (writer.link().phase() == Phase.FENCED) {
+            handOver();
+        } else if (phase == Phase.WRITING && !SimEdges.lineIsCut) {
             standby.move(Phase.REJOINING, writer.link().generation(), FlipReport.Kind.REJOIN, Map.of());
         } else if (phase == Phase.PROMOTING && leader != null) {
             Optional.ofNullable(cut(leader, false)).ifPresent(cut -> open(leader, cut));
@@ -210,9 +283,17 @@ final class SimWorld {
 
     private void open(SimBroker leader, Steps.Cut cut) {
         Position position = cut.positions().get(LinkView.id(leader.log()));
+        point.checkOpened(leader, promises.ledger);
         promises.promoted(leader, position.offset());
         int generation = standby.link().generation() + 1;
-        Cuts cuts = new Cuts(generation, true, cut.positions(), Set.of());
+        boolean keeps = standby.link().state().order().keepsTransactions();
+        if (keeps) {
+            promises.checkSwitchover(leader, handedOver);
+            openedShort |= position.offset() < finalPoint;
+        } else {
+            failovers++;
+        }
+        Cuts cuts = new Cuts(generation, !keeps, cut.positions(), Set.of(), Set.of(), keeps);
         standby.move(Phase.WRITING, generation, null, Map.of(Cuts.KEY, Json.write(cuts)));
         standby.holdsLease = true;
         writer = standby;
@@ -240,6 +321,7 @@ final class SimWorld {
         }
         writer.expandIsr();
         standby.expandIsr();
+        point.advance(this);
         mirror();
     }
 
@@ -258,8 +340,11 @@ final class SimWorld {
         startAll();
         boolean ended = false;
         for (int round = 0; !(ended && isLevel()); round++) {
-            if (round >= 20 && standby.link().phase() == Phase.PROMOTING && standby.has("refill.")) {
-                // A partial copy rightly stays closed.
+            if (round >= 20
+                    && standby.link().phase() == Phase.PROMOTING
+                    && (isPartial()
+                            || promises.standbyLostRecords)) { // A copy that is partial, or has lost its mark, rightly
+                // stays closed.
                 return;
             }
             require(
@@ -272,10 +357,34 @@ final class SimWorld {
                 doAllChores();
                 acceptRestore();
                 drive();
-                ended = ended || (isLevel() && endTransactions());
+
+                if (!ended && isLevel() && !writerWasRestored) {
+                    checkOpens();
+                    ended = endTransactions();
+                }
             }
         }
+        doAllChores();
         brokers().forEach(replica -> promises.checkConverged(writer.leader(), replica));
+        standby.brokers.forEach(replica -> promises.checkHead(writer.leader(), replica));
+    }
+
+    /** Before any further write, which would bring a new mark. */
+    private void checkOpens() {
+        for (int i = 0; i < 3 && cut(standby.leader(), true) == null; i++) {
+            doAllChores();
+            round();
+        }
+        require("equal-copy-opens", cut(standby.leader(), true) != null, () -> standby.leader() + " would stay closed");
+    }
+
+    private boolean isPartial() {
+        return standby.has("refill.")
+                || standby.leader()
+                        .call(() -> standby.leader()
+                                .mirror
+                                .gaps
+                                .isHalfCopied(standby.leader().log()));
     }
 
     /** The last batch is a plain one, so that every replica has a batch to be judged by. */
@@ -283,6 +392,9 @@ final class SimWorld {
         SimBroker leader = openLeader();
         if (leader == null || writerWasRestored) {
             return false;
+        }
+        for (long earlier = 0; openedShort && earlier < producer(0); earlier++) {
+            end(leader, earlier, ControlRecordType.ABORT);
         }
         for (int number = 0; number < PRODUCERS; number++) {
             end(leader, producer(number), ControlRecordType.COMMIT);

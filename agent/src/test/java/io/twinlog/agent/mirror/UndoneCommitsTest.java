@@ -68,7 +68,20 @@ class UndoneCommitsTest {
         }
 
         assertThat(UndoneCommits.spoil(log, 0, 1)).isTrue();
-        assertThat(UndoneCommits.spoil(log, 0, 3)).isFalse();
+        assertThat(UndoneCommits.spoil(log, 0, 4)).isFalse();
+    }
+
+    @Test
+    void aTruncationThatWouldLeaveALogEndingInAHoleSpoilsIt() {
+        for (long offset : new long[] {0, 1, 4, 5}) {
+            log.appendAsFollower(MemoryRecords.withRecords(offset, Compression.NONE, 0, RECORD), 0);
+        }
+
+        assertThat(UndoneCommits.spoil(log, 0, 4)).isTrue();
+        assertThat(UndoneCommits.spoil(log, 0, 5)).isFalse();
+
+        log.truncateTo(4);
+        assertThat(log.logEndOffset()).isEqualTo(4);
     }
 
     @Test

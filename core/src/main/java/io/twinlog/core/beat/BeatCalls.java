@@ -57,6 +57,11 @@ public interface BeatCalls {
      * @param offsets in the offsets logs
      * @param starts the log starts that the receiver's copies have yet to take
      * @param keptAgeMs as in {@link KeptUntil}, so that the next driver knows it with the writer dead
+     * @param restore the last accepted restore of the writer, whose history this speaks of; null from release 0.3.0
      */
-    record Safe(Marks offsets, Positions starts, @Nullable Long keptAgeMs) {}
+    record Safe(
+            Marks offsets,
+            Positions starts,
+            @Nullable Long keptAgeMs,
+            @Nullable Long restore) {}
 }

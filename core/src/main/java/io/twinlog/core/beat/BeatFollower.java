@@ -58,6 +58,9 @@ public final class BeatFollower {
         /** Whether every node of this cluster knows the stream. */
         boolean speaksBeats();
 
+        /** Names the last accepted restore of the writer; 0 if there was none. */
+        long restore();
+
         /** Tells the recovery point where the transaction logs ended; null if that is not known. */
         void transactionLogs(long askedAtNanos, @Nullable LogEnds ends);
 
@@ -152,6 +155,11 @@ public final class BeatFollower {
     public @Nullable Long keptUntilNanos() {
         long until = causes.keptUntil(commitsUntil());
         return until < 0 ? null : startNanos + until;
+    }
+
+    /** Whether some copy lacks records that {@link #keptUntilNanos} has counted. */
+    public boolean hasShrunk() {
+        return causes.tracks.all().values().stream().anyMatch(Track::hasShrunk);
     }
 
     /** A backlog that was there from the start counts as no older than the stream. */
@@ -255,7 +263,13 @@ public final class BeatFollower {
         Marks offsets = new Marks(causes.offsets.safe());
         for (int broker : around.liveBrokers()) {
             if (asking.add(broker)) {
-                ask(broker, new Safe(offsets, new Positions(starts.getOrDefault(broker, Map.of())), keptAgeMs));
+                ask(
+                        broker,
+                        new Safe(
+                                offsets,
+                                new Positions(starts.getOrDefault(broker, Map.of())),
+                                keptAgeMs,
+                                around.restore()));
             }
         }
         // Calls that are all still out would otherwise leave it to the next beat.

@@ -3,7 +3,7 @@ package io.twinlog.core.beat;
 import io.twinlog.core.point.Mark;
 
 /**
- * How far one leader's log reaches. On the writer all three ends are the high watermark.
+ * How far one leader's log reaches. On the writer all three ends are the end of what was acknowledged.
  *
  * @param kept where a failover would cut it now
  * @param replicated the high watermark
@@ -14,8 +14,13 @@ public record Extent(long start, long kept, long replicated, long arrived, int l
     /** Of a partition that has no leader, or one that cannot yet vouch for all that was acknowledged. */
     public static final Extent UNKNOWN = new Extent(-1, -1, -1, -1, -1);
 
-    public static Extent written(long start, long highWatermark, int leaderEpoch) {
-        return new Extent(start, highWatermark, highWatermark, highWatermark, leaderEpoch);
+    public static Extent written(long start, long acknowledged, int leaderEpoch) {
+        return new Extent(start, acknowledged, acknowledged, acknowledged, leaderEpoch);
+    }
+
+    /** Of a copy that can go on only by dropping all that it holds. Nothing counts as arrived, so nothing waits for it. */
+    public Extent stranded() {
+        return new Extent(start, kept, replicated, start, leaderEpoch);
     }
 
     public boolean isKnown() {

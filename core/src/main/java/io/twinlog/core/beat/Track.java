@@ -24,6 +24,9 @@ final class Track {
     private Extent copy;
     private long keptUntilNanos;
 
+    /** The most that a failover would have kept, since the copy was last level. */
+    private long mostKept;
+
     /** @param absentNanos when the writer was last known not to have it */
     Track(Extent copy, long absentNanos, long nowNanos) {
         this.copy = copy;
@@ -48,6 +51,7 @@ final class Track {
     void copied(Extent next, long latestNanos) {
         keptUntilNanos = isLevel(Stage.KEPT) ? latestNanos : keptUntilNanos;
         copy = next;
+        mostKept = isLevel(Stage.KEPT) ? next.kept() : Math.max(mostKept, next.kept());
         dropKept();
     }
 
@@ -64,6 +68,11 @@ final class Track {
             }
         }
         return keptUntilNanos;
+    }
+
+    /** Whether the copy has lost records that it had, as when it is copied again. */
+    boolean hasShrunk() {
+        return copy.isKnown() && copy.arrived() < mostKept && !isLevel(Stage.KEPT);
     }
 
     Extent written() {

@@ -16,7 +16,9 @@ public record Alignment(long keepBelow, Restart restart) {
         /** The source has compacted records that were never copied, and a tombstone or marker may be gone. */
         SOURCE_CLEANED,
         /** The copy was compacted on the strength of its suffix, and older values may be gone. */
-        COPY_CLEANED
+        COPY_CLEANED,
+        /** A replica of the copy lacks the first records that the source needs. */
+        HEAD
     }
 
     /**

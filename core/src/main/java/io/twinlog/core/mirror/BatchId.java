@@ -21,6 +21,12 @@ public record BatchId(
         return baseOffset <= offset && offset <= lastOffset;
     }
 
+    /** Otherwise compaction has left only the headers to compare, and those of two markers are easily the same. */
+    public boolean showsRecordsOf(BatchId other) {
+        return (checksum != REWRITTEN && other.checksum != REWRITTEN)
+                || lastRecords.keySet().stream().anyMatch(other.lastRecords::containsKey);
+    }
+
     public boolean matches(BatchId other) {
         return baseOffset == other.baseOffset
                 && lastOffset == other.lastOffset

@@ -7,6 +7,7 @@ public final class Bisection {
     private long sharedBelow;
     private long differsFrom;
     private boolean unproven;
+    private boolean strict;
 
     /** @param start the first offset that both logs have */
     public Bisection(long start, long differsFrom) {
@@ -18,6 +19,13 @@ public final class Bisection {
     public static Bisection ifDifferentAt(long start, long offset) {
         Bisection bisection = new Bisection(start, offset);
         bisection.unproven = true;
+        return bisection;
+    }
+
+    /** The same, but finds a difference also if the other log has no batch there. */
+    public static Bisection unlessSameAt(long start, long offset) {
+        Bisection bisection = ifDifferentAt(start, offset);
+        bisection.strict = true;
         return bisection;
     }
 
@@ -34,7 +42,7 @@ public final class Bisection {
     public void compare(@Nullable BatchId own, @Nullable BatchId other) {
         if (unproven) {
             unproven = false;
-            if (own != null && other != null && !own.matches(other)) {
+            if (own != null && (other == null ? strict : !own.matches(other))) {
                 differsFrom = own.baseOffset();
             } else {
                 differsFrom = Alignment.Log.NO_CONFLICT;

@@ -32,6 +32,29 @@ public record Lineage(long start, long end, List<Era> eras) {
         return new Position(offset, leaderEpoch);
     }
 
+    /** Whether this log shows that its history does not pass through a place. */
+    public boolean lacks(Position place) {
+        int leaderEpoch = position(place.offset()).leaderEpoch();
+        return !reaches(start, position(end), place)
+                || place.offset() > end
+                || (place.offset() > start
+                        && leaderEpoch >= 0
+                        && place.leaderEpoch() >= 0
+                        && leaderEpoch != place.leaderEpoch());
+    }
+
+    /**
+     * Whether a copy with this start and end has come as far as a place in its source's history. With a later epoch it has
+     * all that the source kept of earlier ones. With an earlier one it holds another history, however long it is, except
+     * that a source whose records were all deleted names its leader's epoch.
+     */
+    public static boolean reaches(long start, Position end, Position place) {
+        if (end.leaderEpoch() < 0 || place.leaderEpoch() < 0 || end.leaderEpoch() == place.leaderEpoch()) {
+            return end.offset() >= place.offset();
+        }
+        return end.leaderEpoch() > place.leaderEpoch() || (start == end.offset() && start == place.offset());
+    }
+
     /** Where the records of this band and later ones begin; the log's end if there are none. */
     public long startOfBand(int band) {
         return endOf(EpochBands.firstEpoch(band) - 1);
@@ -76,7 +99,8 @@ public record Lineage(long start, long end, List<Era> eras) {
                 .toList();
     }
 
-    private long endOf(int leaderEpoch) {
+    /** Where the records of this epoch and earlier ones end. */
+    public long endOf(int leaderEpoch) {
         for (Era era : eras) {
             if (era.leaderEpoch() > leaderEpoch) {
                 return era.start();

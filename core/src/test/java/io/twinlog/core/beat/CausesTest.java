@@ -46,6 +46,20 @@ class CausesTest {
     }
 
     @Test
+    void aCopyThatIsMadeAgainHasShrunkUntilItHasAllThatItHad() {
+        causes.copied(RESULTS, at(0, 10, 1), 0);
+        beat(1, RESULTS, at(0, 12, 1));
+        causes.copied(RESULTS, at(0, 11, 1), 0);
+        Track track = causes.tracks.all().get(RESULTS);
+        assertThat(track.hasShrunk()).isFalse();
+
+        causes.copied(RESULTS, at(0, 3, 1), 0);
+        assertThat(track.hasShrunk()).isTrue();
+        causes.copied(RESULTS, at(0, 11, 1), 0);
+        assertThat(track.hasShrunk()).isFalse();
+    }
+
+    @Test
     void anUnprotectedPartitionCountsInTheLossButHoldsUpNothingForLong() {
         unprotected.add(RESULTS);
         beat(1, INPUT, at(0, 0, -1));

@@ -1,0 +1,39 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.store.Json;
+import java.util.Map;
+
+/**
+ * The last restore of a link's writer that the operator accepted, as either cluster stores it.
+ *
+ * @param stamp the standby's when the restore was found, see {@link Restores}; 0 if there was none in this generation
+ */
+public record Acceptance(int generation, long stamp, Stage stage) {
+    static final String KEY = "accepted";
+
+    /** How far the standby has come with it. */
+    public enum Stage {
+        /** The recovery point stands still, so that all of its pieces can be removed. */
+        STOPPING,
+        /** The point has begun afresh, and the copies are being compared with the writer's. */
+        COMPARING,
+        DONE
+    }
+
+    public static Acceptance of(LinkView view, Link link) {
+        return of(view, link, link.generation());
+    }
+
+    public static Acceptance of(LinkView view, Link link, int generation) {
+        return view.attachment(link.name(), KEY, Acceptance.class)
+                .filter(stored -> stored.generation == generation)
+                .orElseGet(() -> new Acceptance(generation, 0, Stage.DONE));
+    }
+
+    /** The change of attachments that stores it at a stage. */
+    Map<String, String> at(Stage next) {
+        return Map.of(KEY, Json.write(new Acceptance(generation, stamp, next)));
+    }
+}

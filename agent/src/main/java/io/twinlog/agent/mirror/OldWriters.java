@@ -1,0 +1,93 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.Futures;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** At a rejoin, records in the history where the old writer's log no longer shows all that it wrote beyond the cut. */
+final class OldWriters {
+    private final Broker broker;
+
+    OldWriters(Broker broker) {
+        this.broker = broker;
+    }
+
+    /**
+     * Blocks. Returns the plans whose logs end below their cuts. What is open at such an end had ended since, and the writer
+     * has that.
+     */
+    Set<Plan> compare(Link link, List<Plan> plans) {
+        List<Plan> lacking = plans.stream()
+                .filter(plan -> plan.copy().shadow == null && Plan.isRejoin(link))
+                .filter(plan -> isShort(link, plan) || hasExpired(link, plan))
+                .toList();
+        if (lacking.isEmpty()) {
+            return Set.of();
+        }
+        Predicate<Leader> changed = changed(link);
+        Map<Losses.Kind, List<Suffix>> ranges = new TreeMap<>();
+        for (Plan plan : lacking) {
+            Leader leader = plan.copy().leader;
+            if (!changed.test(leader)) {
+                boolean isShort = isShort(link, plan);
+                ranges.computeIfAbsent(isShort ? Losses.Kind.UNSYNCED : Losses.Kind.EXPIRED, kind -> new ArrayList<>())
+                        .add(
+                                isShort
+                                        ? leader.range(plan.own().end(), cut(link, plan))
+                                        : leader.range(
+                                                cut(link, plan),
+                                                plan.own().start() > cut(link, plan)
+                                                        ? plan.own().start()
+                                                        : plan.own().end()));
+            }
+        }
+        ranges.forEach((kind, gone) -> Futures.await(Losses.record(broker, link, kind, gone, List.of())));
+        return lacking.stream().filter(plan -> isShort(link, plan)).collect(Collectors.toSet());
+    }
+
+    private static long cut(Link link, Plan plan) {
+        return Reconciler.past(plan.source(), link.generation()).end();
+    }
+
+    private static boolean isShort(Link link, Plan plan) {
+        return plan.own().end() < cut(link, plan);
+    }
+
+    /** Whether it deleted or compacted its own records beyond the cut. A copy that has followed has the writer's epochs. */
+    private static boolean hasExpired(Link link, Plan plan) {
+        UnifiedLog log = plan.copy().leader.log();
+        long cut = cut(link, plan);
+        return EpochBands.bandOf(Logs.end(log).leaderEpoch()) < link.generation()
+                && (plan.own().start() > cut || (log.config().compact && Logs.hasHoleFrom(log, cut)));
+    }
+
+    /** Tests whether this rejoin has already truncated or emptied a log, or made its topic again. */
+    private Predicate<Leader> changed(Link link) {
+        List<Event> events = Stream.of(Losses.Kind.TRUNCATION, Losses.Kind.GAP, Losses.Kind.RECOPY, Losses.Kind.EXPIRED)
+                .flatMap(kind -> Losses.recorded(broker, link, kind))
+                .toList();
+        Set<TopicPartition> partitions = events.stream()
+                .flatMap(event -> event.ranges().stream())
+                .map(range -> new TopicPartition(range.topic(), range.partition()))
+                .collect(Collectors.toSet());
+        // The event of a topic that was dropped ends with the topic's ID.
+        Set<String> topics = events.stream()
+                .map(event -> event.id().substring(event.id().lastIndexOf('/') + 1))
+                .collect(Collectors.toSet());
+        return leader -> partitions.contains(leader.name())
+                || topics.contains(leader.id().topic().toString());
+    }
+}

@@ -1,0 +1,73 @@
+package io.twinlog.agent.point;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.fence.Acknowledgements;
+import io.twinlog.core.link.PartitionId;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** On the writer: how far writes with {@code acks=1} were acknowledged, which may be beyond the high watermark. */
+final class EarlyAcks {
+    private final Broker broker;
+    private final Map<PartitionId, Long> lastBatches = new ConcurrentHashMap<>();
+
+    EarlyAcks(Broker broker) {
+        this.broker = broker;
+        broker.requests().after(ApiKeys.PRODUCE, this::produced);
+    }
+
+    private AbstractResponse produced(Request request, AbstractResponse response) {
+        if (request.body(ProduceRequest.class).acks() != 1) {
+            return response;
+        }
+        LinkView view = broker.view();
+        for (TopicProduceResponse answer : ((ProduceResponse) response).data().responses()) {
+            TopicImage topic = view.image().topics().getTopic(Acknowledgements.topicName(view, answer));
+            if (topic != null && view.linkOfTopic(topic.name()) != null) {
+                for (PartitionProduceResponse partition : answer.partitionResponses()) {
+                    if (partition.errorCode() == Errors.NONE.code()) {
+                        lastBatches.merge(
+                                new PartitionId(LinkView.id(topic.id()), partition.index()),
+                                partition.baseOffset(),
+                                Math::max);
+                    }
+                }
+            }
+        }
+        return response;
+    }
+
+    /** A copy that reaches this offset has all that a leader has acknowledged. */
+    long end(PartitionId id, UnifiedLog log) {
+        long replicated = log.highWatermark();
+        Long last = lastBatches.get(id);
+        if (last == null) {
+            return replicated;
+        }
+        if (last < replicated) {
+            lastBatches.remove(id, last);
+        }
+
+        return Math.max(replicated, Math.min(last + 1, log.logEndOffset()));
+    }
+
+    /** Forgets the partitions that this broker no longer leads. */
+    void tidy(LinkView view) {
+        lastBatches.keySet().removeIf(id -> {
+            PartitionRegistration state = view.image().topics().getPartition(LinkView.kafkaId(id.topic()), id.index());
+            return state == null || state.leader != broker.brokerId();
+        });
+    }
+}
