@@ -36,7 +36,8 @@ def check():
         time.sleep(BOUND_S + 2)
         shown = loss_ms()
         need(
-            shown is None or shown >= BOUND_S * 1000, f"an acknowledged write of {BOUND_S + 2} s ago has not crossed; loss_ms is {shown}"
+            shown is None or shown >= BOUND_S * 1000,
+            f"an acknowledged write of {BOUND_S + 2} s ago has not crossed; loss_ms is {shown}",
         )
         p.act("kill", "east")
 

@@ -71,7 +71,8 @@ final class VerifyCommand extends ClusterCommand {
                             new Verifier.Scope(
                                     topic -> link.coversTopic(topic) && chosen.matches(topic),
                                     share,
-                                    since == null ? null : System.currentTimeMillis() - since.toMillis()),
+                                    since == null ? null : System.currentTimeMillis() - since.toMillis(),
+                                    info.link().state().inOffice()),
                             wait);
             if (!chosen.equals(NameFilter.ALL)
                     && verdict.partitions() == 0

@@ -141,12 +141,12 @@ final class Aligner {
         }));
         LostMarks marks = broker.service(Mirror.class).marks;
         marks.note(link, aligned);
-        attach(link, compared(link, aligned));
+        attach(link, compared(link, described, aligned));
         holdIfRestored(link, described, changes);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
         changes.removeIf(Aligner::awaitsCauses);
         List<Plan> saved = inParallel(
-                compared(link, changes),
+                compared(link, described, changes),
                 broker.service(Mirror.class).saves,
                 plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
@@ -190,11 +190,11 @@ final class Aligner {
         }
     }
 
-    /** A follower that misses a truncation must not bring back what it dropped.  */
+    /** A follower that misses a truncation must not bring back what it dropped, nor what an empty leader had deleted and the writer has lost. */
     private void noteForFollowers(Link link, List<Plan> plans) {
         if (broker.protocolWith(link) >= ProtocolVersion.THIRD) {
             Map<Leader, Absences.Past> sources = plans.stream()
-                    .filter(plan -> plan.hasSuffix() && !plan.isNotedByRejoin(link))
+                    .filter(plan -> plan.hasSuffix() ? !plan.isNotedByRejoin(link) : plan.goesBackEmpty())
                     .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
             broker.service(Mirror.class).absences.noteTruncated(link, sources);
         }
@@ -312,8 +312,8 @@ final class Aligner {
      * Compares an old writer's logs with their cuts, before anything changes them. One that drops no suffix can still hold a
      * part of a lost transaction, which is saved. Returns the plans that may go on.
      */
-    private List<Plan> compared(Link link, List<Plan> plans) {
-        Set<Plan> shortened = oldWriters.compare(link, plans);
+    private List<Plan> compared(Link link, SourceLogs.Described writers, List<Plan> plans) {
+        Set<Plan> shortened = oldWriters.compare(link, writers, plans);
         Quarantine quarantine = broker.service(Quarantine.class);
         Map<Boolean, List<Plan>> holds = plans.stream()
                 .collect(Collectors.partitioningBy(plan -> plan.copy().shadow == null

@@ -42,11 +42,11 @@ final class CleanerReach {
     }
 
     /**
-     * Before a cleaning. The abort markers that it relies on count too, wherever they lie: once the aborted records are
-     * gone, Kafka's recovery after a crash no longer files those markers as aborts.
+     * Before a cleaning. The markers that it relies on count too, wherever they lie: once a transaction's records are
+     * gone, Kafka's recovery after a crash no longer knows that its marker ended one.
      */
     void beforeCleaning(UnifiedLog log, long end) throws IOException {
-        raise(log, Math.max(end, Internals.endOfAbortsAcross(log, end)));
+        raise(log, Math.max(end, UndoneCommits.endOfMarkersAcross(log, end)));
     }
 
     void raise(UnifiedLog log, long below) throws IOException {

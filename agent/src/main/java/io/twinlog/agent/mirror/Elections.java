@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Elections {
     private final Broker broker;
     private final Absences absences;
+    final ElectedLineages lineages = new ElectedLineages();
     private volatile @Nullable Thread electing;
 
     private boolean newLeader;
@@ -79,6 +80,11 @@ final class Elections {
             // A move's log too, which the partition does not know yet after a restart.
             partition.truncateTo(offset, true);
             partition.truncateTo(offset, false);
+        }
+        if (Logs.isCopy(broker.view(), partition.topic())) {
+            lineages.forget(log);
+        } else if (newLeader) {
+            lineages.elected(log, localEpoch);
         }
         if (!broker.isCurrent(broker.view())) {
             return true;

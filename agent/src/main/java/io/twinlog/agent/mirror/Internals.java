@@ -99,18 +99,6 @@ final class Internals {
         run(() -> CHECKPOINT_STARTS.invoke(LOG_MANAGER.invoke(broker.server())));
     }
 
-    /** The offset after the last abort marker of a transaction that begins below an offset; 0 if none lies from there on. */
-    static long endOfAbortsAcross(UnifiedLog log, long offset) {
-        long end = 0;
-        List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());
-        for (Object transaction : aborted) {
-            if ((Long) run(() -> FIRST_OFFSET.invoke(transaction)) < offset) {
-                end = Math.max(end, (Long) run(() -> LAST_OFFSET.invoke(transaction)) + 1);
-            }
-        }
-        return end;
-    }
-
     /** The first offset of each transaction that begins below an offset and is aborted from it on, by producer. */
     static Map<Long, Long> abortedAcross(UnifiedLog log, long offset) {
         Map<Long, Long> firstOffsets = new TreeMap<>();

@@ -108,14 +108,21 @@ final class Logs {
 
     /** Visits the batches that begin in a range. Only their headers are read, unless the visitor asks for more. */
     static void scan(UnifiedLog log, long from, long to, Consumer<RecordBatch> visitor) {
+        scanWhile(log, from, to, batch -> {
+            visitor.accept(batch);
+            return true;
+        });
+    }
+
+    /** The same, until the visitor returns false. */
+    static void scanWhile(UnifiedLog log, long from, long to, Predicate<RecordBatch> visitor) {
         long next = Math.max(from, log.logStartOffset());
         for (long before = -1; before < next && next < to; ) {
             before = next;
             for (RecordBatch batch : read(log, next, SCAN_BYTES)) {
-                if (batch.baseOffset() >= to) {
+                if (batch.baseOffset() >= to || !visitor.test(batch)) {
                     return;
                 }
-                visitor.accept(batch);
                 next = batch.nextOffset();
             }
         }

@@ -29,10 +29,12 @@ final class OldWriters {
      * Blocks. Returns the plans whose logs end below their cuts. What is open at such an end had ended since, and the writer
      * has that.
      */
-    Set<Plan> compare(Link link, List<Plan> plans) {
+    Set<Plan> compare(Link link, SourceLogs.Described writers, List<Plan> plans) {
+        // A backup may end at or beyond the cut, and still lack what was written after it.
+        boolean restored = broker.service(Restores.class).isOldWriterRestored(link, writers);
         List<Plan> lacking = plans.stream()
                 .filter(plan -> plan.copy().shadow == null && Plan.isRejoin(link))
-                .filter(plan -> isShort(link, plan) || hasExpired(link, plan))
+                .filter(plan -> isShort(link, plan) || (restored && isOwn(link, plan)) || hasExpired(link, plan))
                 .toList();
         if (lacking.isEmpty()) {
             return Set.of();
@@ -42,11 +44,13 @@ final class OldWriters {
         for (Plan plan : lacking) {
             Leader leader = plan.copy().leader;
             if (!changed.test(leader)) {
-                boolean isShort = isShort(link, plan);
+                boolean isShort = restored || isShort(link, plan);
                 ranges.computeIfAbsent(isShort ? Losses.Kind.UNSYNCED : Losses.Kind.EXPIRED, kind -> new ArrayList<>())
                         .add(
                                 isShort
-                                        ? leader.range(plan.own().end(), cut(link, plan))
+                                        ? leader.range(
+                                                plan.own().end(),
+                                                Math.max(plan.own().end(), cut(link, plan)))
                                         : leader.range(
                                                 cut(link, plan),
                                                 plan.own().start() > cut(link, plan)
@@ -66,12 +70,16 @@ final class OldWriters {
         return plan.own().end() < cut(link, plan);
     }
 
-    /** Whether it deleted or compacted its own records beyond the cut. A copy that has followed has the writer's epochs. */
+    /** Whether it deleted or compacted its own records beyond the cut.  */
     private static boolean hasExpired(Link link, Plan plan) {
         UnifiedLog log = plan.copy().leader.log();
         long cut = cut(link, plan);
-        return EpochBands.bandOf(Logs.end(log).leaderEpoch()) < link.generation()
-                && (plan.own().start() > cut || (log.config().compact && Logs.hasHoleFrom(log, cut)));
+        return isOwn(link, plan) && (plan.own().start() > cut || (log.config().compact && Logs.hasHoleFrom(log, cut)));
+    }
+
+    /** A copy that has followed has the writer's epochs. */
+    private static boolean isOwn(Link link, Plan plan) {
+        return EpochBands.bandOf(Logs.end(plan.copy().leader.log()).leaderEpoch()) < link.generation();
     }
 
     /** Tests whether this rejoin has already truncated or emptied a log, or made its topic again. */

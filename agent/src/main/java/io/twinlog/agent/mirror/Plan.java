@@ -48,6 +48,11 @@ record Plan(
         return changesLog() && empties && !dropsSuffixOnly() && sourceStart() < highestStart;
     }
 
+    /** Whether it had deleted all of its records, which a follower may still hold although the source has lost them. */
+    boolean goesBackEmpty() {
+        return own.isEmpty() && lowersStart();
+    }
+
     boolean isCompactedAway() {
         return alignment.restart() == Restart.SOURCE_CLEANED || alignment.restart() == Restart.COPY_CLEANED;
     }

@@ -27,7 +27,7 @@ final class Planner {
                 source.log().lineage(),
                 copy.compaction.cleanedBelow(route.leader(), source.log()),
                 source.log().conflict());
-        Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cut());
+        Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cutIn(own.lineage()));
         Plan plan = new Plan(copy, route, source, own.lineage(), highestStart, alignment);
         // The copy is aligned again once its suffix is gone, and what is left can then be kept while it is copied
         // again.
@@ -76,6 +76,7 @@ final class Planner {
                         .filter(refill -> keepBelow < refill.wholeAt()
                                 && !refill.isReachableIn(source.log().lineage()))
                         .isPresent()
+                || (gaps.isHalfCopied(leader.log()) && source.log().lineage().end() < gaps.below(leader.log()))
                 || (keepBelow < own.lineage().end()
                         && (gaps.below(leader.log()) > keepBelow
                                 || UndoneCommits.spoil(leader.log(), own.cleanedBelow(), keepBelow)));

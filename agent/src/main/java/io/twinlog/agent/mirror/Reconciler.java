@@ -130,7 +130,7 @@ final class Reconciler {
                                     own,
                                     source.log(),
                                     generation,
-                                    source.forOldWriter(generation).cut())
+                                    source.forOldWriter(generation).cutIn(own.lineage()))
                             .keepBelow();
                     done.add(leader.id());
                     if (keepBelow < own.lineage().end() && !own.lineage().isEmpty()) {

@@ -175,13 +175,18 @@ public final class Restores {
      */
     boolean suspects(Link link, SourceLogs.Described described) {
         int generation = described.state().generation();
-        if ((link.phase().writerSide() || Plan.isRejoin(link))
-                && stamp(broker.view(), link, generation - 1) < described.earlierStamp()) {
+        if (isOldWriterRestored(link, described)) {
             return true;
         }
         return generation == link.generation()
                 && (Acceptance.of(broker.view(), link).stage() != Acceptance.Stage.DONE
                         || !mayDrop(link, described, Set.of()));
+    }
+
+    /** On an old writer, until it has rejoined: whether it has come back from a backup. */
+    boolean isOldWriterRestored(Link link, SourceLogs.Described successor) {
+        return (link.phase().writerSide() || Plan.isRejoin(link))
+                && stamp(broker.view(), link, successor.state().generation() - 1) < successor.earlierStamp();
     }
 
     private Stamp ask(Link link, long own, Set<PartitionId> differing) {

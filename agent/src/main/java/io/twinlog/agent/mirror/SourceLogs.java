@@ -61,6 +61,7 @@ final class SourceLogs {
      * @param lastShared the last batch that the asker has too, to judge by epochs; null if it is gone
      * @param damagedNear that batch's end, if the headers there contradict each other
      * @param expiredBelow what retention is free to delete, if the asker starts above this log; else 0
+     * @param cutEpoch of the last record before the cut; null if there was none
      */
     record SourceLog(
             Alignment.Log log,
@@ -69,7 +70,13 @@ final class SourceLogs {
             boolean inDoubt,
             @Nullable BatchId lastShared,
             @Nullable Long damagedNear,
-            long expiredBelow) {
+            long expiredBelow,
+            @Nullable Integer cutEpoch) {
+        /** How much of an earlier generation's log the cut kept at most. An election may have parted the two below it. */
+        long cutIn(Lineage earlier) {
+            return cutEpoch == null ? cut : Math.min(cut, earlier.endOf(cutEpoch));
+        }
+
         /** The first offset that a copy must hold. */
         long neededFrom() {
             return Math.max(log.lineage().start(), expiredBelow);
@@ -78,12 +85,15 @@ final class SourceLogs {
         /** A partition that the new writer added has no cut, and shares nothing with one that the old writer added. */
         SourceLog forOldWriter(int generation) {
             boolean added = cut < 0 && log.lineage().belowBand(generation).isEmpty();
-            return added ? new SourceLog(log, highWatermark, 0, inDoubt, lastShared, damagedNear, expiredBelow) : this;
+            return added
+                    ? new SourceLog(log, highWatermark, 0, inDoubt, lastShared, damagedNear, expiredBelow, cutEpoch)
+                    : this;
         }
 
         SourceLog withConflict(long offset) {
             var contradicted = new Alignment.Log(log.lineage(), log.cleanedBelow(), Math.min(log.conflict(), offset));
-            return new SourceLog(contradicted, highWatermark, cut, inDoubt, lastShared, damagedNear, expiredBelow);
+            return new SourceLog(
+                    contradicted, highWatermark, cut, inDoubt, lastShared, damagedNear, expiredBelow, cutEpoch);
         }
     }
 
@@ -127,9 +137,7 @@ final class SourceLogs {
             if (view.awaitsCut(link, wanted.id())) {
                 continue;
             }
-            long cut = cuts.map(made -> made.positions().get(wanted.id()))
-                    .map(Position::offset)
-                    .orElse(-1L);
+            Position cut = cuts.map(made -> made.positions().get(wanted.id())).orElse(null);
             leader(wanted.id(), wanted.sourceEpoch())
                     .ifPresent(leader -> leader.shared(
                             () -> true, () -> logs.set(index, describe(leader, wanted, cleanedBelow, cut))));
@@ -142,19 +150,23 @@ final class SourceLogs {
                 Acceptance.of(view, link).stamp());
     }
 
-    private SourceLog describe(Leader leader, Wanted wanted, ToLongFunction<UnifiedLog> cleanedBelow, long cut) {
+    private SourceLog describe(
+            Leader leader, Wanted wanted, ToLongFunction<UnifiedLog> cleanedBelow, @Nullable Position cut) {
         boolean inDoubt = broker.service(LostTails.class).described(leader, wanted);
         Alignment.Log log = Logs.describe(leader.log(), cleanedBelow, wanted.eras());
-        long shared = new Lineage(0, wanted.end(), wanted.eras()).sharedEnd(log.lineage());
+        Lineage copy = new Lineage(0, wanted.end(), wanted.eras());
+        long shared = copy.sharedEnd(log.lineage());
         BatchHeaders headers = BatchHeaders.from(leader.log(), shared - 1);
         return new SourceLog(
-                log,
-                leader.log().highWatermark(),
-                cut,
-                inDoubt,
-                headers.idAt(shared - 1),
-                headers.isDamaged(leader.localEpoch()) ? Long.valueOf(shared) : null,
-                wanted.start() > log.lineage().start() ? Retention.expiredBelow(leader.log()) : 0);
+                        log,
+                        leader.log().highWatermark(),
+                        cut == null ? -1 : cut.offset(),
+                        inDoubt,
+                        headers.idAt(shared - 1),
+                        headers.isDamaged(leader.localEpoch()) ? Long.valueOf(shared) : null,
+                        wanted.start() > log.lineage().start() ? Retention.expiredBelow(leader.log()) : 0,
+                        cut == null || cut.leaderEpoch() < 0 ? null : Integer.valueOf(cut.leaderEpoch()))
+                .withConflict(broker.service(Mirror.class).elections.lineages.deletedConflict(leader.log(), copy));
     }
 
     private Identified identify(IdentifyBatches call) {

@@ -98,8 +98,9 @@ final class Tap {
         while (following != null) {
             RecordBatch batch = following;
             following = batches.hasNext() ? batches.next() : null;
-            // The next alignment finds out whether compaction or damage is the cause.
-            if (batch.lastOffset() >= highWatermark
+            // The next alignment finds out whether compaction or damage is the cause. Kafka notes the high watermark
+            // before it reads up to the latest one, so a batch that follows on is sound beyond it too.
+            if ((batch.lastOffset() >= highWatermark && batch.baseOffset() != next)
                     || (following != null && !BatchHeaders.inOrder(batch, following))
                     || copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
                 whole = false;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.CorruptSnapshotException;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
@@ -68,6 +69,20 @@ public final class UndoneCommits {
         readUpTo(offset);
         open.keySet().retainAll(committing);
         return List.copyOf(open.values());
+    }
+
+    /** The offset after the last marker that ends a transaction which is open just before an offset; 0 if there is none. */
+    static long endOfMarkersAcross(UnifiedLog log, long offset) {
+        UndoneCommits reader = new UndoneCommits(log);
+        reader.readUpTo(offset);
+        AtomicLong end = new AtomicLong();
+        Logs.scanWhile(log, offset, log.logEndOffset(), batch -> {
+            if (batch.isControlBatch() && reader.open.remove(batch.producerId()) != null) {
+                end.set(batch.nextOffset());
+            }
+            return !reader.open.isEmpty();
+        });
+        return end.get();
     }
 
     /** Whether a producer has a transaction open just before an offset. Reads from the last producer snapshot. */

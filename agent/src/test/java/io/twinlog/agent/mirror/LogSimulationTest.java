@@ -23,7 +23,7 @@ class LogSimulationTest {
     private static final String WEAKENINGS = System.getProperty(
             "simulation.weaken",
             "COMPACTION_ON_A_LOST_MARKER|RESTORED_WRITER_IS_FOLLOWED|COPY_LACKS_ITS_HEAD|SHORT_COPY_IS_OPENED"
-                    + "|LOST_MARK_IS_STILL_REQUIRED|A_HOLE_HIDES_A_RESTORE");
+                    + "|LOST_MARK_IS_STILL_REQUIRED|NOTE_SHORTENS_AN_EMPTY_LOG");
 
     private record Failure(long seed, String story) {}
 

@@ -13,7 +13,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.storage.internals.log.Cleaner;
 import org.apache.kafka.storage.internals.log.LogToClean;
+import org.apache.kafka.storage.internals.log.ProducerStateManager;
 import org.apache.kafka.storage.internals.log.SkimpyOffsetMap;
+import org.apache.kafka.storage.internals.log.SnapshotFile;
 import org.apache.kafka.storage.internals.utils.Throttler;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +37,7 @@ class LostAbortTest extends WithLog {
         append(inTransaction(4, 1, new SimpleRecord(new byte[] {3}, KEY)));
         log.updateHighWatermark(log.logEndOffset());
         new CleanerReach().beforeCleaning(log, MARKER);
-        Throttler unlimited = new Throttler(Double.MAX_VALUE, 1000, "cleaner", "bytes", Time.SYSTEM);
-        new Cleaner(0, new SkimpyOffsetMap(4096), 65536, 65536, 0.9, unlimited, Time.SYSTEM, partition -> {})
-                .clean(new LogToClean(log, 0, MARKER, false));
+        clean();
         assertThat(UndoneCommits.spoil(log, MARKER, MARKER))
                 .as("by the index of aborts")
                 .isTrue();
@@ -53,6 +53,40 @@ class LostAbortTest extends WithLog {
                 .isTrue();
         assertThat(UndoneCommits.spoil(log, new CleanerReach().below(log), MARKER + 1))
                 .isFalse();
+    }
+
+    /** Later records have replaced all of the transaction's, so after the crash nothing shows that the commit ends one. */
+    @Test
+    void soDoesOneThatHasForgottenACommit() throws Exception {
+        append(inTransaction(0, 0, new SimpleRecord(KEY, KEY)));
+        append(MemoryRecords.withRecords(
+                1, Compression.NONE, 0, new SimpleRecord(KEY, KEY), new SimpleRecord(KEY, KEY)));
+        log.roll();
+        append(MemoryRecords.withEndTransactionMarker(
+                MARKER, 0, 0, PRODUCER, EPOCH, new EndTransactionMarker(ControlRecordType.COMMIT, 0)));
+        append(inTransaction(4, 1, new SimpleRecord(new byte[] {3}, KEY)));
+        log.updateHighWatermark(log.logEndOffset());
+
+        new CleanerReach().beforeCleaning(log, MARKER);
+        clean();
+        log.close();
+        for (SnapshotFile snapshot : ProducerStateManager.listSnapshotFiles(log.dir())) {
+            snapshot.deleteIfExists();
+        }
+        log = TestLogs.open(
+                log.dir().toPath().getParent(), scheduler, log.topicId().orElseThrow(), false);
+
+        assertThat(UndoneCommits.spoil(log, MARKER, MARKER))
+                .as("by the recovered log")
+                .isFalse();
+        assertThat(UndoneCommits.spoil(log, new CleanerReach().below(log), MARKER))
+                .isTrue();
+    }
+
+    private void clean() throws Exception {
+        Throttler unlimited = new Throttler(Double.MAX_VALUE, 1000, "cleaner", "bytes", Time.SYSTEM);
+        new Cleaner(0, new SkimpyOffsetMap(4096), 65536, 65536, 0.9, unlimited, Time.SYSTEM, partition -> {})
+                .clean(new LogToClean(log, 0, MARKER, false));
     }
 
     private void append(MemoryRecords batch) throws IOException {

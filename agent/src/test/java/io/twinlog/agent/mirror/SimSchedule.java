@@ -80,7 +80,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         SWITCH_OVER(2),
         FALL_BEHIND_AND_LEAD(1),
         DELETE_UNHEARD(2),
-        MISS_A_FLIP_AND_LEAD(1);
+        MISS_A_FLIP_AND_LEAD(1),
+        LOSE_WHAT_WAS_DELETED(1);
 
         final int weight;
 
@@ -171,6 +172,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case FAIL_OVER -> world.beginFailover();
             case FENCE -> world.beginSwitchover();
             case SWITCH_OVER -> switchOver();
+            case LOSE_WHAT_WAS_DELETED -> loseWhatWasDeleted(random);
             case DELETE_UNHEARD -> deleteUnheard(random);
             case MISS_A_FLIP_AND_LEAD -> missAFlipAndLead(random);
             case FALL_BEHIND_AND_LEAD -> fallBehindAndLead(random);
@@ -291,6 +293,31 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         rounds(4);
         if (cluster.isInSync(absent)) {
             cluster.elect(absent);
+        }
+    }
+
+    /** The writer loses records that both sides had deleted, and a standby replica that still has them leads a failover. */
+    private void loseWhatWasDeleted(RandomGenerator random) {
+        SimBroker behind = world.writer.brokers.get(random.nextInt(3));
+        SimBroker absent = world.standby.brokers.get(random.nextInt(3));
+        loseForLong(behind);
+        burst(random);
+        rounds(5);
+        loseForLong(absent);
+        deleteRecords(0);
+        rounds(3);
+        if (away.remove(behind) && !behind.up) {
+            behind.cluster.start(behind);
+            electUncleanly(behind);
+        }
+        burst(random);
+        rounds(8);
+        world.doAllChores();
+        world.noteDoubt();
+        world.beginFailover();
+        if (away.remove(absent) && !absent.up) {
+            absent.cluster.start(absent);
+            electUncleanly(absent);
         }
     }
 

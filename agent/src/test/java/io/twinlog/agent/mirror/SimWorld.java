@@ -169,7 +169,10 @@ final class SimWorld {
         boolean aligns = leader.copy().map(Copy::tap).filter(Tap::isLive).isEmpty();
         List<SimLedger.Entry> before = aligns ? promises.ledger.read(leader.log()) : List.of();
         long start = leader.log().logStartOffset();
-        boolean wasWhole = !isPartial();
+        Position mark = point.mark(standby);
+        boolean lostItsMark =
+                promises.standbyLostRecords && mark != null && leader.log().logEndOffset() < mark.offset();
+        boolean wasWhole = !isPartial() && !lostItsMark;
         leader.tend();
         if (aligns && (leader.log().logStartOffset() == start || leader.log().isEmpty())) {
             promises.checkDropped(leader, before, writerWasRestored);

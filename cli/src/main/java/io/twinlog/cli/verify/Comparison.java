@@ -30,6 +30,8 @@ final class Comparison {
     private long end = -1;
     private int extensions;
     private @Nullable Difference difference;
+    private @Nullable Difference head;
+    private long retentionBytes;
     private String obstacle = "it could not be read";
     volatile long offsets;
     volatile long bytes;
@@ -53,7 +55,18 @@ final class Comparison {
 
     @Nullable
     Difference difference() {
-        return difference;
+        // Retention by size may remove whatever lies before that many bytes.
+        return difference != null || (retentionBytes >= 0 && bytes >= retentionBytes) ? difference : head;
+    }
+
+    /** @param keptBytes the writer's retention by size; negative for none */
+    void lacksHead(long writersStart, long standbysStart, long keptBytes) {
+        retentionBytes = keptBytes;
+        head = new Difference(
+                partition.topic(),
+                partition.partition(),
+                writersStart,
+                "the standby starts at " + standbysStart + ", and lacks the writer's records before that");
     }
 
     /** Leaves out what lies below, unless it has begun. */

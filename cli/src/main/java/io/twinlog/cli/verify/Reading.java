@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sinceMs where to start by the records' timestamps; null for the whole logs
  */
-record Reading(Side here, Side there, @Nullable Long sinceMs, Executor farSide) {
+record Reading(Side here, Side there, @Nullable Long sinceMs, Heads heads, Executor farSide) {
     private record Both<T>(Map<TopicPartition, T> ours, Map<TopicPartition, T> theirs) {}
 
     void read(Endpoint ourLeader, Endpoint theirLeader, List<Comparison> group) {
@@ -35,6 +35,11 @@ record Reading(Side here, Side there, @Nullable Long sinceMs, Executor farSide) 
                     one.bound(ours.range(), theirs.range());
                     reading.add(one);
                 }
+            }
+            if (heads.writesHere()) {
+                heads.check(here, ourLeader, reading, ranges.ours(), ranges.theirs(), sinceMs);
+            } else {
+                heads.check(there, theirLeader, reading, ranges.theirs(), ranges.ours(), sinceMs);
             }
             for (boolean moved = true; moved; ) {
                 reading.removeIf(one -> !one.wantsRecords());

@@ -5,13 +5,12 @@ import io.twinlog.client.Endpoint;
 import io.twinlog.core.Refusal;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.IsolationLevel;
@@ -80,7 +79,10 @@ public final class Side {
         return leader == null ? null : Endpoint.of(leader);
     }
 
-    Set<String> compacted(Predicate<String> topics) {
+    /** What a topic's settings let Kafka remove. Negative limits are none. */
+    record Cleanup(boolean compacts, long retentionMs, long retentionBytes) {}
+
+    Map<String, Cleanup> cleanups(Predicate<String> topics) {
         DescribeConfigsRequestData request = new DescribeConfigsRequestData();
         cluster.topics().stream()
                 .filter(topics)
@@ -88,17 +90,28 @@ public final class Side {
                         .add(new DescribeConfigsResource()
                                 .setResourceType(ConfigResource.Type.TOPIC.id())
                                 .setResourceName(topic)
-                                .setConfigurationKeys(List.of(TopicConfig.CLEANUP_POLICY_CONFIG))));
-        Set<String> compacted = new HashSet<>();
+                                .setConfigurationKeys(List.of(
+                                        TopicConfig.CLEANUP_POLICY_CONFIG,
+                                        TopicConfig.RETENTION_MS_CONFIG,
+                                        TopicConfig.RETENTION_BYTES_CONFIG))));
+        Map<String, Cleanup> cleanups = new HashMap<>();
         DescribeConfigsResponse response = remote.request(new DescribeConfigsRequest.Builder(request));
         for (var topic : response.data().results()) {
             succeeded(topic.errorCode(), topic.resourceName());
-            if (topic.configs().stream()
-                    .anyMatch(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))) {
-                compacted.add(topic.resourceName());
-            }
+            Map<String, String> settings = new HashMap<>();
+            topic.configs().forEach(setting -> settings.put(setting.name(), setting.value()));
+            String policy = settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "");
+            ToLongFunction<String> limit = key -> policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)
+                    ? Long.parseLong(settings.getOrDefault(key, "-1").trim())
+                    : -1;
+            cleanups.put(
+                    topic.resourceName(),
+                    new Cleanup(
+                            policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+                            limit.applyAsLong(TopicConfig.RETENTION_MS_CONFIG),
+                            limit.applyAsLong(TopicConfig.RETENTION_BYTES_CONFIG)));
         }
-        return compacted;
+        return cleanups;
     }
 
     /** @param recent the first offset with a timestamp in the window, or else the end */

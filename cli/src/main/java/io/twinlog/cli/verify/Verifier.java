@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class Verifier {
 
     /** @param sinceMs where to start by the records' timestamps; null for the whole logs */
     public record Scope(
-            Predicate<String> topics, Share share, @Nullable Long sinceMs) {}
+            Predicate<String> topics, Share share, @Nullable Long sinceMs, boolean writesHere) {}
 
     private record Leaders(Endpoint here, Endpoint there) {}
 
@@ -64,13 +64,13 @@ public final class Verifier {
         try {
             Side here = here();
             Side there = there();
-            plan(here, there, scope);
+            Heads heads = plan(here, there, scope);
             ticker.scheduleAtFixedRate(
                     this::tell, PROGRESS_INTERVAL.toMillis(), PROGRESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             long progressNanos = System.nanoTime();
             while (true) {
                 long before = sum(one -> one.offsets);
-                round(new Reading(here, there, scope.sinceMs(), farSide), pool);
+                round(new Reading(here, there, scope.sinceMs(), heads, farSide), pool);
                 progressNanos = sum(one -> one.offsets) > before ? System.nanoTime() : progressNanos;
                 if (open().isEmpty() || System.nanoTime() - progressNanos > patience.toNanos()) {
                     open().forEach(Comparison::giveUp);
@@ -106,15 +106,20 @@ public final class Verifier {
         return there;
     }
 
-    private void plan(Side here, Side there, Scope scope) {
+    private Heads plan(Side here, Side there, Scope scope) {
         Predicate<String> topics = scope.topics();
-        Set<String> compacted = new HashSet<>(here.compacted(topics));
-        compacted.addAll(there.compacted(topics));
+        Map<String, Side.Cleanup> ours = here.cleanups(topics);
+        Map<String, Side.Cleanup> theirs = there.cleanups(topics);
+        Set<String> compacted = Stream.concat(ours.entrySet().stream(), theirs.entrySet().stream())
+                .filter(topic -> topic.getValue().compacts())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
         Stream.concat(here.partitions(topics), there.partitions(topics))
                 .distinct()
                 .filter(scope.share()::has)
                 .sorted(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition))
                 .forEach(partition -> all.add(new Comparison(partition, compacted.contains(partition.topic()))));
+        return new Heads(scope.writesHere(), scope.writesHere() ? ours : theirs);
     }
 
     private void round(Reading reading, ExecutorService pool) {

@@ -39,6 +39,19 @@ class ComparisonTest {
     }
 
     @Test
+    void aMissingHeadIsADifferenceUnlessRetentionBySizeExplainsIt() {
+        List<MemoryRecords> log = List.of(batch(5, "a=1"), batch(6, "b=1"));
+        Comparison comparison = compare(false, log, log);
+
+        comparison.lacksHead(2, 5, -1);
+        assertThat(comparison.difference()).extracting(Difference::offset).isEqualTo(2L);
+        comparison.lacksHead(2, 5, comparison.bytes + 1);
+        assertThat(comparison.difference()).isNotNull();
+        comparison.lacksHead(2, 5, comparison.bytes);
+        assertThat(comparison.difference()).isNull();
+    }
+
+    @Test
     void findsTheFirstBatchThatDiffers() {
         Comparison comparison = compare(
                 false,

@@ -10,6 +10,7 @@ import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class LineageTest {
     /** A lineage from pairs of epoch and start offset. */
@@ -75,5 +76,24 @@ class LineageTest {
                 .map(leaderEpoch -> new Lineage.Era(leaderEpoch, epochOfEachRecord.indexOf(leaderEpoch)))
                 .toList();
         return new Lineage(0, epochOfEachRecord.size(), eras);
+    }
+
+    @Test
+    void aCopyReachesAPlaceOnlyInTheSameHistoryOrALaterOne() {
+        Position mark = new Position(130, 5);
+
+        assertThat(Lineage.reaches(0, new Position(130, 5), mark)).isTrue();
+        assertThat(Lineage.reaches(0, new Position(129, 5), mark)).isFalse();
+        assertThat(Lineage.reaches(0, new Position(150, 4), mark))
+                .as("a longer log of an earlier epoch")
+                .isFalse();
+        assertThat(Lineage.reaches(0, new Position(130, 4), mark)).isFalse();
+        assertThat(Lineage.reaches(0, new Position(80, 6), mark))
+                .as("one that followed an election")
+                .isTrue();
+        assertThat(Lineage.reaches(130, new Position(130, 4), mark))
+                .as("the mark of an empty log")
+                .isTrue();
+        assertThat(Lineage.reaches(150, new Position(150, 4), mark)).isFalse();
     }
 }

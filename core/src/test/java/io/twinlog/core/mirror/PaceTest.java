@@ -46,4 +46,26 @@ class PaceTest {
             pace.answered(session, partitions, bytes, leftBehind);
         }
     }
+
+    @Test
+    void aWriterThatAnswersLateIsAskedAtTheSlowestPaceForAWhile() {
+        Pace light = new Pace(20_000_000);
+        for (int i = 0; i < 100; i++) {
+            light.answered(1, 1, 100, false);
+            // After a pause, the first answer has waited for its records.
+            light.delayed(i % 4 == 0 ? 500_000_000 : 0);
+        }
+        assertThat(light.requests()).isEqualTo(4);
+
+        for (int i = 0; i < 10; i++) {
+            light.delayed(500_000_000);
+        }
+        assertThat(light.requests()).isEqualTo(1);
+        assertThat(light.inFlight(200_000_000)).isEqualTo(11);
+
+        for (int i = 0; i < Pace.SLOWED_ANSWERS; i++) {
+            light.delayed(0);
+        }
+        assertThat(light.requests()).isEqualTo(4);
+    }
 }
