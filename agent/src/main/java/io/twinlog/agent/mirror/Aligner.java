@@ -139,9 +139,13 @@ final class Aligner {
                 (plan.changesLog() ? changes : aligned).add(plan);
             }
         }));
-        LostMarks marks = broker.service(Mirror.class).marks;
-        marks.note(link, aligned);
+        broker.service(Mirror.class).marks.note(link, aligned);
         attach(link, compared(link, described, aligned));
+        change(link, described, changes);
+        owner.wake();
+    }
+
+    private void change(Link link, SourceLogs.Described described, List<Plan> changes) {
         holdIfRestored(link, described, changes);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
         changes.removeIf(Aligner::awaitsCauses);
@@ -150,7 +154,7 @@ final class Aligner {
                 broker.service(Mirror.class).saves,
                 plan -> undone.put(plan, quarantine(link, plan)));
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
-        marks.note(link, saved);
+        broker.service(Mirror.class).marks.note(link, saved);
         noteForFollowers(link, saved);
         Set<Leader> whole = saved.stream()
                 .filter(plan -> planner.replacesWholeCopy(link, plan))
@@ -166,7 +170,6 @@ final class Aligner {
                 inParallel(saved, repairs, this::apply).stream()
                         .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
                         .toList());
-        owner.wake();
     }
 
     /** Takes out the plans that would drop records for a writer whose metadata has gone back. */

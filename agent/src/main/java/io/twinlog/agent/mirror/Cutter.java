@@ -18,6 +18,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Uncompared;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Problem;
@@ -173,7 +174,9 @@ final class Cutter {
         // Waits out an append that began before the link stopped mirroring.
         leader.exclusive(() -> true, () -> {});
         Lineage lineage = Logs.lineage(leader.log());
-        if (lineage.startOfBand(link.state().localBand()) < lineage.end() || isOpen(link, leader)) {
+        boolean isCut = lineage.startOfBand(link.state().localBand()) < lineage.end();
+        // A copy that once left the link has that cut's markers in this band.
+        if ((isCut && !isUncompared(link, leader, lineage)) || isOpen(link, leader)) {
             return leader.range(lineage.end(), lineage.end());
         }
         shortfall(link, leader, lineage).ifPresent(reason -> {
@@ -185,7 +188,7 @@ final class Cutter {
             Losses.record(
                     broker, link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
         });
-        return leader.range(keepBelow(link, leader, lineage), lineage.end());
+        return leader.range(isCut ? lineage.end() : keepBelow(link, leader, lineage), lineage.end());
     }
 
     /** The point's marks lie above all that earlier generations left to the writer, so more of theirs is an old disk's suffix. */
@@ -208,8 +211,19 @@ final class Cutter {
         return link.state().releasing() || UncleanSettings.ordersOpening(link, leader);
     }
 
+    private boolean isUncompared(Link link, Leader leader, Lineage lineage) {
+        return !lineage.isEmpty()
+                && broker.view()
+                        .attachment(link.name(), Uncompared.KEY, Uncompared.class)
+                        .filter(joined -> joined.includes(link, leader.name().topic()))
+                        .isPresent();
+    }
+
     /** Why a log is not fit to be opened. */
     private Optional<String> shortfall(Link link, Leader leader, Lineage lineage) {
+        if (isUncompared(link, leader, lineage)) {
+            return Optional.of("its topic was joining the link, and this copy has not been compared with the writer's");
+        }
         if (refills.isPartial(link, leader)) {
             return Optional.of(
                     leader.log().config().compact

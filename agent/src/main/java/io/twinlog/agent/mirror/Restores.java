@@ -20,6 +20,7 @@ import io.twinlog.core.flip.AcceptedRestore;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Stamps;
 import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Problem;
@@ -50,9 +51,6 @@ public final class Restores {
     static final String PROBLEM = "writer-restored";
     static final String REMEDY = "Choose the copy that stands: 'twinlog link accept-restore' on the writer,"
             + " or 'twinlog failover --depose-live-writer' on the standby.";
-
-    /** The value is in the name, so that a late commit cannot lower it. */
-    private static final String STAMP = "stamp.";
 
     private static final String HELD = "held.";
 
@@ -95,11 +93,7 @@ public final class Restores {
     }
 
     static long stamp(LinkView view, Link link, int generation) {
-        String prefix = STAMP + generation + ".";
-        return names(view, link, prefix)
-                .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
-                .max()
-                .orElse(0);
+        return Stamps.latest(view.attachmentNames(link.name()), generation);
     }
 
     /** On the standby's driver: whether the writer's metadata lacks what this cluster has seen there. */
@@ -237,10 +231,10 @@ public final class Restores {
         LinkView view = broker.view();
         if (stamp > stamp(view, link)) {
             Map<String, String> changes = new HashMap<>(more);
-            Stream.concat(names(view, link, STAMP), names(view, link, HELD))
-                    .filter(name -> !name.startsWith(STAMP + (link.generation() - 1) + "."))
+            Stream.concat(names(view, link, Stamps.PREFIX), names(view, link, HELD))
+                    .filter(name -> !name.startsWith(Stamps.PREFIX + (link.generation() - 1) + "."))
                     .forEach(name -> changes.put(name, ""));
-            changes.put(prefix(STAMP, link) + stamp, "{}");
+            changes.put(prefix(Stamps.PREFIX, link) + stamp, "{}");
             Attachments.store(broker, link, changes);
         }
     }
