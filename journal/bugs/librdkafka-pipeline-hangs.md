@@ -23,7 +23,7 @@ A client that is itself stopped for over 1.5 s between reading the answer and th
 
 ## Test
 
-`cases/producers/pipeline_after_failover.py`.
+`cases/producers/pipeline_after_failover.py`. With one pipeline it failed in 2 of 3 runs on 0.3.0, so it has four.
 
 ## Cost
 

@@ -9,12 +9,15 @@ from confluent_kafka import Consumer, KafkaException, Producer
 from lib import QUIET, main, named, need, pair, read, until, write
 
 
-def pipeline(servers, log):
+PIPELINES = range(4)  # A connection that happens to open wakes one by luck.
+
+
+def pipeline(servers, index, log):
     settings = {"bootstrap.servers": servers, **QUIET}
     consumer = Consumer(
-        {**settings, "group.id": "billing", "enable.auto.commit": False, "auto.offset.reset": "earliest"}
+        {**settings, "group.id": f"billing-{index}", "enable.auto.commit": False, "auto.offset.reset": "earliest"}
     )
-    producer = Producer({**settings, "transactional.id": "billing-1"})
+    producer = Producer({**settings, "transactional.id": f"billing-{index}"})
     producer.init_transactions()
     consumer.subscribe(["orders"])
 
@@ -33,7 +36,7 @@ def pipeline(servers, log):
             continue
         try:
             producer.begin_transaction()
-            producer.produce("results", order.value())
+            producer.produce("results", order.value(), partition=index)
             positions = consumer.position(consumer.assignment())
             call(producer.send_offsets_to_transaction, positions, consumer.consumer_group_metadata())
             call(producer.commit_transaction)
@@ -47,24 +50,30 @@ def pipeline(servers, log):
 
 def check():
     with pair() as p:
-        log = []
-        p.topics(orders=1, results=1)
+        logs = [[] for _ in PIPELINES]
+
+        def have(count):
+            return all(read(p.west, "results", index) == named("order", 0, count) for index in PIPELINES)
+
+        def stuck():
+            return [log[-3:] for log in logs if "order19" not in log]
+
+        p.topics(orders=1, results=len(PIPELINES))
         write(p.clients, "orders", named("order", 0, 10))
-        threading.Thread(target=pipeline, args=(p.clients, log), daemon=True).start()
-        until(lambda: "order9" in log and len(read(p.west, "results")) == 10, "the first ten results", 90)
+        for index in PIPELINES:
+            threading.Thread(target=pipeline, args=(p.clients, index, logs[index]), daemon=True).start()
+        until(lambda: have(10), "the first ten results", 90)
         p.fail_over()
-        # Long enough for the producer to drop the old writer's broker, and for its connections to come to rest.
+        # Long enough for the producers to drop the old writer's broker, and for their connections to come to rest.
         time.sleep(15)
         write(p.clients, "orders", named("order", 10, 20))
         began = time.monotonic()
-        while "order19" not in log and time.monotonic() - began < 45:
+        while stuck() and time.monotonic() - began < 45:
             time.sleep(0.5)
-        need("order19" in log, f"the pipeline has not got through the new input; its last calls: {log[-4:]}")
+        need(not stuck(), f"pipelines have not got through the new input; their last calls: {stuck()}")
         took = time.monotonic() - began
-        until(lambda: "order19" in read(p.west, "results"), "the last result")
-        results = read(p.west, "results")
-        need(results == named("order", 0, 20), f"the results are {results}")
-        return f"the pipeline got through the new input in {took:.0f} s"
+        until(lambda: have(20), "each result once")
+        return f"the pipelines got through the new input in {took:.0f} s"
 
 
 main(check)

@@ -95,3 +95,11 @@ class Wire:
         self.coordinate(65, 0, b"\0\x02" + bytes([len(self.name) + 1]) + self.name.encode() + b"\0", 6)
         state = 9 + len(self.name)
         return struct.unpack_from(">i", self.answer, state + self.answer[state])[0]
+
+    def end_version_2(self, commit):
+        """A commit keeps the old epoch, as for a producer that never gets the answer. An abort takes the next identity."""
+        name = bytes([len(self.name) + 1]) + self.name.encode()
+        code = self.coordinate(26, 5, b"\0" + name + struct.pack(">qh?b", self.producer_id, self.epoch, commit, 0), 5)
+        if code == 0 and not commit:
+            self.producer_id, self.epoch = struct.unpack_from(">qh", self.answer, 7)
+        return code

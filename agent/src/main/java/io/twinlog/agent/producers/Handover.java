@@ -5,15 +5,20 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.producers.Settlement.Terms;
 import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Promoted;
+import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Problem;
+import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +31,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -35,12 +41,17 @@ import java.util.function.Supplier;
  */
 public final class Handover implements Component {
     private static final Duration READ_AHEAD_PAUSE = Duration.ofSeconds(1);
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
     private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Broker broker;
     private final Map<Key, ShadowedIds> shadows = new ConcurrentHashMap<>();
     private final Map<Key, Settling> settlings = new ConcurrentHashMap<>();
+
+    private final Map<Key, Settling> notes = new ConcurrentHashMap<>();
+    /** By partition. Links that flip side by side settle one after the other, so that the later has read no less. */
+    private final Map<Integer, Object> turns = new ConcurrentHashMap<>();
 
     private record Key(UUID link, int partition) {}
 
@@ -59,13 +70,24 @@ public final class Handover implements Component {
         broker.health().register(this::report);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
-            Terms terms = new Terms(call.lossy(), call.abortedProducers(), call.keepsTransactions());
+            Order order = link.state().order();
+            Terms terms = new Terms(
+                    call.lossy(),
+                    call.abortedProducers(),
+                    call.keepsTransactions(),
+                    order != null && order.takesBack());
             return onEachShard(shard -> Futures.await(settled(link, shard, terms)), List::of);
         });
         broker.calls().serve(Steps.RetireTransactions.class, Access.NODE, (call, caller) -> {
             broker.service(ProducerNotes.class).note(broker.awaitLink(call.link()));
             Retirement retirement = new Retirement(broker, broker.awaitLink(call.link()));
-            return onEachShard(retirement::retire, retirement::overwritten);
+            return onEachShard(
+                    shard -> {
+                        // Settled later, the other link's older shadow would overwrite what this rejoin sets aside.
+                        requireSettled(shard.index, other -> true);
+                        retirement.retire(shard);
+                    },
+                    retirement::overwritten);
         });
     }
 
@@ -86,34 +108,62 @@ public final class Handover implements Component {
     }
 
     /** Whether the shadow may hold open transactions that a coordinator has yet to take over. */
-    boolean mayHoldOpenTransactions(Link link) {
+    boolean mayHoldOpenTransactions(Link link, int partition) {
         return wasPromoted(broker.view(), link)
                 && broker.attachment(link.name(), Unsettled.KEY, Unsettled.class)
                         .filter(unsettled -> unsettled.generation() == link.generation())
-                        .isPresent();
+                        .isPresent()
+                && (Settled.of(broker, link).isEmpty() || Settled.isOwed(broker, link, partition));
     }
 
-    /** A transaction that the last switchover has left only in the shadow would not cross again, and never end. */
+    /** Whether a coordinator that missed the promotion must settle before it serves any marked entry. */
+    boolean holdsEveryMark(Link link, int partition) {
+        return Settled.isOwed(broker, link, partition) || mayHoldOpenTransactions(link, partition);
+    }
+
+    /** What the last flip has left only in the shadow would not cross again, and a transaction there would never end. */
     public void requireTakenOver(Link link) {
-        for (int partition : mayHoldOpenTransactions(link) ? Shard.led(broker).keySet() : Set.<Integer>of()) {
-            if (!isSettled(link, partition)) {
-                throw new NoAnswer("transaction coordinator " + partition
-                        + " has yet to read the last switchover's shadow; start the brokers that hold it");
+        for (int partition : Shard.led(broker).keySet()) {
+            requireSettled(partition, other -> true);
+            if (mayHoldOpenTransactions(link, partition) && !isSettled(link, partition)) {
+                throw unsettled(link, partition);
             }
         }
     }
 
+    private void requireSettled(int partition, Predicate<Link> links) {
+        for (Link link : broker.links()) {
+            if (Settled.isOwed(broker, link, partition) && links.test(link) && !isSettled(link, partition)) {
+                throw unsettled(link, partition);
+            }
+        }
+    }
+
+    private static NoAnswer unsettled(Link link, int partition) {
+        return new NoAnswer("transaction coordinator " + partition + " has yet to read the shadow of link "
+                + link.name() + " since its last flip; start the brokers that hold it");
+    }
+
     /** Makes up, in the background, for a coordinator that may have been offline at the promotion. */
     boolean isSettled(Link link, int partition) {
-        Terms terms = broker.view()
-                .cuts(link)
-                .map(cuts -> new Terms(cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions()))
-                .orElse(null);
+        Terms terms = link.phase() == Phase.PROMOTING ? null : Terms.of(broker.view(), link);
         if (terms == null) {
             return false;
         }
         try {
-            if (terms.keepsTransactions() && !mayHoldOpenTransactions(link)) {
+            if (Settled.isOwed(broker, link, partition)) {
+                Shard shard = Shard.loaded(broker, partition);
+                once(
+                        notes,
+                        link,
+                        shard,
+                        () -> settled(link, shard, terms)
+                                .thenRunAsync(
+                                        () -> storeNote(link, partition),
+                                        broker.threads().workers()));
+                return false;
+            }
+            if (terms.keepsTransactions() && !mayHoldOpenTransactions(link, partition)) {
                 return true;
             }
             CompletableFuture<Void> done = settled(link, Shard.loaded(broker, partition), terms);
@@ -123,23 +173,52 @@ public final class Handover implements Component {
         }
     }
 
+    private void storeNote(Link link, int partition) {
+        String note = Json.write(
+                new Settled.Note(link.generation(), Shard.partitions(broker).size()));
+        var commit = new Store.CommitLink(link.at(), link, Map.of(Settled.Note.key(partition), note));
+        if (!broker.network().await(Address.CONTROLLER, commit, STORE_TIMEOUT).applied()) {
+            throw new NoAnswer("link " + link.name() + " has moved on");
+        }
+    }
+
     private CompletableFuture<Void> settled(Link link, Shard shard, Terms terms) {
+        return once(
+                settlings,
+                link,
+                shard,
+                () -> CompletableFuture.runAsync(
+                        () -> settle(link, shard, terms), broker.threads().workers()));
+    }
+
+    private void settle(Link link, Shard shard, Terms terms) {
+        if (terms.lossy()) {
+            // Settled after this failover, a switchover would let producers go on whose transactions the cut has
+            // aborted.
+            requireSettled(
+                    shard.index,
+                    other -> broker.view()
+                            .cuts(other)
+                            .filter(cuts -> !cuts.lossy())
+                            .isPresent());
+        }
+        synchronized (turns.computeIfAbsent(shard.index, index -> new Object())) {
+            new Settlement(broker, link, shard, terms, of -> shadow(of, shard.index)).run();
+        }
+    }
+
+    /** Starts work for a generation and a coordinator's epoch, unless it is under way or has succeeded. */
+    private static CompletableFuture<Void> once(
+            Map<Key, Settling> started, Link link, Shard shard, Supplier<CompletableFuture<Void>> work) {
         int band = link.state().localBand();
-        return settlings
-                .compute(
+        return started.compute(
                         new Key(link.spec().id(), shard.index),
                         (key, last) -> last != null
                                         && last.band() == band
                                         && last.coordinatorEpoch() == shard.epoch()
                                         && !last.done().isCompletedExceptionally()
                                 ? last
-                                : new Settling(
-                                        band,
-                                        shard.epoch(),
-                                        CompletableFuture.runAsync(
-                                                () -> new Settlement(broker, link, shard, terms)
-                                                        .run(shadow(link, shard.index)),
-                                                broker.threads().workers())))
+                                : new Settling(band, shard.epoch(), work.get()))
                 .done();
     }
 
@@ -210,10 +289,12 @@ public final class Handover implements Component {
                 broker.links().stream().map(link -> link.spec().id()).toList();
         shadows.keySet().removeIf(key -> !standbyIds.contains(key.link()) || !led.contains(key.partition()));
         settlings.keySet().removeIf(key -> !allIds.contains(key.link()));
+        notes.keySet().removeIf(key -> !allIds.contains(key.link()));
         // An open transaction must time out even if its producer never returns.
-        broker.links().stream()
-                .filter(this::mayHoldOpenTransactions)
-                .forEach(link -> led.forEach(partition -> isSettled(link, partition)));
+        broker.links()
+                .forEach(link -> led.stream()
+                        .filter(partition -> holdsEveryMark(link, partition))
+                        .forEach(partition -> isSettled(link, partition)));
         for (Link link : standby) {
             // One shadow partition without a leader must not keep the others from being read.
             led.forEach(partition -> obstacle(shadow(link, partition)::catchUp, System.nanoTime()));

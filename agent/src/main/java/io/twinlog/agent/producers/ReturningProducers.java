@@ -107,8 +107,9 @@ final class ReturningProducers {
             return entry.id().producerId() != asked.producerId() && receiveAfterRenewal(request, asked, entry);
         }
         boolean newInstance = asked.producerId() < 0;
+        int partition = Shard.coordinator(broker).partitionFor(asked.id());
         boolean firstUse = newInstance && entry == null;
-        if ((firstUse && promoted().stream().noneMatch(handover::mayHoldOpenTransactions))
+        if ((firstUse && promoted().stream().noneMatch(link -> handover.mayHoldOpenTransactions(link, partition)))
                 || !isAuthorized(request, asked)) {
             return false;
         }
@@ -146,7 +147,7 @@ final class ReturningProducers {
         LinkView view = broker.view();
         return view.links().stream()
                 .filter(link -> link.phase() == Phase.PROMOTING || Handover.wasPromoted(view, link))
-                .filter(link -> entry == null || entry.isRetiredBy(link) || handover.mayHoldOpenTransactions(link))
+                .filter(link -> entry == null || entry.isRetiredBy(link) || handover.holdsEveryMark(link, partition))
                 .anyMatch(link -> !handover.isSettled(link, partition));
     }
 
@@ -178,10 +179,12 @@ final class ReturningProducers {
             return false;
         }
         Standing standing = entry.id().standing(asked.producerId(), asked.producerEpoch());
-        if (standing == Standing.COMMITTED
+        if ((standing == Standing.COMMITTED || standing == Standing.DOUBTFUL)
                 && request.body().data() instanceof EndTxnRequestData end
                 && end.committed()) {
-            return confirm(request, entry, (short) (interruption.liveFrom() + 1));
+            return standing == Standing.COMMITTED && request.header().apiVersion() >= END_GIVES_IDENTITY
+                    ? give(request, entry.id().producerId(), (short) (interruption.liveFrom() + 1))
+                    : claimNothing(request, entry);
         }
         return (standing != Standing.FENCED && mustAbort(request, asked, entry)) || refuseEpoch(request);
     }
@@ -191,12 +194,11 @@ final class ReturningProducers {
         return request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID && fail(request, AbortableErrors.fenced(request));
     }
 
-    private boolean confirm(Request request, Entry survivor, short nextEpoch) {
-        if (request.header().apiVersion() >= END_GIVES_IDENTITY) {
-            return give(request, survivor.id().producerId(), nextEpoch);
-        }
-        // Under one epoch, this may as well be a later transaction that was lost whole. Success and an abortable error
-        // would each claim an outcome, and being fenced claims none.
+    /**
+     * Under one epoch, a repeat may as well be a later transaction that was lost whole. Success and an abortable error would
+     * each claim an outcome, and being fenced claims none.
+     */
+    private boolean claimNothing(Request request, Entry survivor) {
         doubtful.note(promoted(), survivor)
                 .whenComplete((noted, failure) -> fail(
                         request,

@@ -2,17 +2,31 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.producers.ShadowedIds.Logged;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.producers.TransactionalId;
+import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.producers.Judge;
+import io.twinlog.core.producers.Judge.Stage;
+import io.twinlog.core.producers.Settled;
+import io.twinlog.core.producers.Sighting;
+import io.twinlog.core.producers.Succession;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.coordinator.transaction.TransactionStateManagerConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,27 +38,36 @@ final class Settlement {
     private static final long SHORT_SHADOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** What the cuts did to transactions. */
-    record Terms(boolean lossy, Set<Long> abortedProducers, boolean keepsTransactions) {}
-
     private final Broker broker;
     private final Link link;
     private final Shard shard;
     private final Terms terms;
+    private final Function<Link, ShadowedIds> shadows;
     private final Coverage coverage;
     private final PartitionId partition;
 
-    Settlement(Broker broker, Link link, Shard shard, Terms terms) {
+    /**
+     * Whether nothing has been served from a marked entry since the cut. Otherwise it only makes up for entries that the log
+     * has lost since, or for a coordinator that missed an opening before 0.3.1.
+     */
+    private final boolean first;
+
+    /** By ID, the latest record that another link's promotion has already taken into account. */
+    private final Map<String, Logged> settled = new HashMap<>();
+
+    Settlement(Broker broker, Link link, Shard shard, Terms terms, Function<Link, ShadowedIds> shadows) {
         this.broker = broker;
         this.link = link;
         this.shard = shard;
         this.terms = terms;
+        this.shadows = shadows;
         coverage = broker.service(Coverage.class);
         partition = new PartitionId(Shadow.TRANSACTIONS.pointId(), shard.index);
+        first = link.phase() == Phase.PROMOTING || Settled.isOwed(broker, link, shard.index);
     }
 
-    void run(ShadowedIds shadow) {
-        ShadowedIds.Contents theirs = readUpToPoint(shadow);
+    void run() {
+        ShadowedIds.Contents theirs = readUpToPoint(link);
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID. A
         // failover's shadow may lack the last elections.
         int lowestEpoch = terms.lossy()
@@ -54,47 +77,134 @@ final class Settlement {
             throw shard.reload(lowestEpoch);
         }
         boolean exact = !terms.lossy() && theirs.whole() && shard.epoch() >= lowestEpoch;
-        Set<String> names = new HashSet<>(theirs.ids().keySet());
-        shard.entries().stream().filter(entry -> entry.isRetiredBy(link)).forEach(entry -> names.add(entry.name()));
-        shard.replace(names, (name, ours) -> carried(ours, theirs.ids().get(name), exact));
-    }
-
-    private @Nullable Entry carried(@Nullable Entry ours, ShadowedIds.@Nullable Logged logged, boolean exact) {
-        if (logged != null && terms.keepsTransactions()) {
-            Entry last = atFinalPoint(logged);
-            if (last.unfinished() != null) {
+        List<Link> others = others();
+        boolean besideFailover = others.stream()
+                .anyMatch(other ->
+                        other.phase() == Phase.PROMOTING && judge(other).stage() == Stage.FAILED_OVER);
+        List<Judge> judges = others.stream().map(this::judge).toList();
+        boolean shared = broker.view().links().stream()
+                .anyMatch(other -> isOther(other) && other.state().inOffice());
+        Succession succession = new Succession(judge(link, terms), judges, exact && !besideFailover, shared);
+        Map<String, Logged> latest = new HashMap<>(theirs.ids());
+        others.forEach(other -> merge(other, latest));
+        Set<String> names = new HashSet<>(latest.keySet());
+        shard.entries().stream()
+                .filter(entry ->
+                        entry.isRetiredBy(link) || (terms.lossy() && entry.id().mark() != null))
+                .forEach(entry -> names.add(entry.name()));
+        shard.replace(names, (name, ours) -> {
+            Logged own = theirs.ids().get(name);
+            Entry last = own == null || !terms.keepsTransactions() ? null : atFinalPoint(own);
+            if (last != null && last.unfinished() != null) {
                 return crossed(ours, last, exact);
             }
+            return ours == null || mayReplace(ours) ? carried(succession, ours, latest.get(name)) : null;
+        });
+    }
+
+    /** The other links whose shadows copy the same log. */
+    private List<Link> others() {
+        LinkView view = broker.view();
+        return view.links().stream()
+                .filter(other -> isOther(other) && (!other.phase().writerSide() || Handover.wasPromoted(view, other)))
+                .toList();
+    }
+
+    private boolean isOther(Link other) {
+        return !other.spec().id().equals(link.spec().id())
+                && other.spec().peerClusterId().equals(link.spec().peerClusterId());
+    }
+
+    /** Takes in what another link's shadow has later. A switchover's own is the longest, unless it is settled late. */
+    private void merge(Link other, Map<String, Logged> latest) {
+        boolean promoted = !other.phase().mirrors();
+        boolean counted =
+                judge(other).blind() || (other.phase().writerSide() && !Settled.isOwed(broker, other, shard.index));
+        if (!terms.lossy() && !promoted && !counted) {
+            return;
         }
-        if (ours != null && !mayReplace(ours)) {
-            return null;
+        read(other, promoted).forEach((name, logged) -> {
+            if (terms.lossy() || promoted) {
+                latest.merge(name, logged, Settlement::later);
+            }
+            if (counted) {
+                settled.merge(name, logged, Settlement::later);
+            }
+        });
+    }
+
+    private static Logged later(Logged one, Logged next) {
+        return next.sighting().isAfter(one.sighting()) ? next : one;
+    }
+
+    /** What a promoted link has settled from must be read, or this could undo it. A standby's may be missing. */
+    private Map<String, Logged> read(Link other, boolean promoted) {
+        if (broker.view().image().topics().getTopic(Shadow.TRANSACTIONS.topic(other.spec())) == null) {
+            return Map.of();
         }
-        if (logged == null) {
-            // The other cluster never heard of it, so it may have been born in records that a failover lost.
-            return ours == null ? null : kept(ours.with(ours.id().unconfirmed()));
+        try {
+            return (promoted ? readUpToPoint(other) : shadows.apply(other).readAll(false)).ids();
+        } catch (NoAnswer e) {
+            if (promoted) {
+                throw e;
+            }
+            return Map.of();
         }
-        Entry last = ours == null || logged.entry().id().supersedes(ours.id(), ours.isRetiredBy(link))
-                ? logged.entry()
-                : ours;
-        boolean survived = terms.keepsTransactions() || survived(logged);
-        TransactionalId id = exact && survived ? last.id() : last.surelyHeard();
-        return kept(last.with(
-                terms.abortedProducers().contains(id.producerId())
-                        ? id.abortedByCut(exact, survived)
-                        : id.carried(exact, survived)));
+    }
+
+    private Judge judge(Link other) {
+        return judge(other, Terms.of(broker.view(), other));
+    }
+
+    /** @param cut null for a standby */
+    private Judge judge(Link of, @Nullable Terms cut) {
+        UUID id = of.spec().id();
+        Predicate<Sighting> commitCovered =
+                seen -> coverage.coversCommit(of, partition, seen.id().producerId(), seen.offset(), seen.leaderEpoch());
+        if (cut == null) {
+            return new Judge(id, Stage.STANDBY, !hasPoint(of), commitCovered, Set.of());
+        }
+        boolean blind = cut.takenBack() && !hasPoint(of);
+        if (cut.lossy()) {
+            return new Judge(id, Stage.FAILED_OVER, blind, commitCovered, cut.abortedProducers());
+        }
+        Predicate<Sighting> kept =
+                seen -> cut.keepsTransactions() || coverage.covers(of, partition, seen.offset(), seen.leaderEpoch());
+        return new Judge(id, Stage.SWITCHED_OVER, blind, kept, cut.abortedProducers());
+    }
+
+    /** Whether the link's point is of the other cluster's last generation. */
+    private boolean hasPoint(Link of) {
+        LinkView view = broker.view();
+        return view.attachmentNames(of.name()).stream()
+                .filter(key -> key.startsWith(StoredPoint.KEY_PREFIX))
+                .flatMap(key -> view.attachment(of.name(), key, StoredPoint.Piece.class).stream())
+                .anyMatch(piece -> piece.generation() == of.state().localBand() - 1);
+    }
+
+    private @Nullable Entry carried(Succession succession, @Nullable Entry ours, @Nullable Logged logged) {
+        if (logged != null && (ours == null || succession.prefers(logged.sighting(), wasSettled(logged), ours.id()))) {
+            Entry theirs = logged.entry();
+            return terms.keepsTransactions() && theirs.unfinished() != null
+                    ? null
+                    : kept(theirs.with(succession.adopt(logged.sighting(), theirs.surelyHeard())));
+        }
+        Sighting theirs = logged == null ? null : logged.sighting();
+        return ours == null ? null : kept(ours.with(succession.keep(ours.id(), ours.surelyHeard(), theirs)));
+    }
+
+    private boolean wasSettled(Logged logged) {
+        Logged seen = settled.get(logged.entry().name());
+        return seen != null && !logged.sighting().isAfter(seen.sighting());
     }
 
     /** The shadow runs on past the final point. What completed there has its markers there too, so it is ended again. */
-    private Entry atFinalPoint(ShadowedIds.Logged logged) {
+    private Entry atFinalPoint(Logged logged) {
         Entry decision = logged.decision();
-        return decision != null && !survived(logged) ? decision : logged.entry();
-    }
-
-    private boolean survived(ShadowedIds.Logged logged) {
-        return terms.lossy()
-                ? coverage.coversCommit(
-                        link, partition, logged.entry().id().producerId(), logged.offset(), logged.leaderEpoch())
-                : coverage.covers(link, partition, logged.offset(), logged.leaderEpoch());
+        Sighting seen = logged.sighting();
+        return decision != null && !coverage.covers(link, partition, seen.offset(), seen.leaderEpoch())
+                ? decision
+                : logged.entry();
     }
 
     /** A transaction that goes on here. Another link's, or no link's, stays where it is. */
@@ -108,16 +218,16 @@ final class Settlement {
 
     /** Whether an entry is older than the other cluster's unfinished transaction. */
     private boolean yields(Entry ours, Entry theirs) {
-        if (link.phase() != Phase.PROMOTING) {
+        if (!first) {
             return ours.isRetiredBy(link) || (ours.id().mark() != null && theirs.beganAfter(ours));
         }
         return ours.id().mark() != null
                 || (ours.id().isIdle() && ours.id().producerId() != theirs.id().producerId());
     }
 
-    /** An ID in use here always stays. Once the link is open, the dormant shadow may be older than other marks too. */
+    /** An ID in use here always stays. When settling is repeated, the dormant shadow may be older than other marks too. */
     private boolean mayReplace(Entry ours) {
-        return link.phase() == Phase.PROMOTING ? ours.id().mark() != null : ours.isRetiredBy(link);
+        return first ? ours.id().mark() != null : ours.isRetiredBy(link);
     }
 
     /** A failover's shadow may be old, and the ID in use until a moment ago. Expired, it would not tell a zombie. */
@@ -130,12 +240,13 @@ final class Settlement {
     }
 
     /** A shadow's new leader shows less than it has for a moment. One that stays short must not block for good. */
-    private ShadowedIds.Contents readUpToPoint(ShadowedIds shadow) {
-        boolean bounded = !coverage.covers(link, partition, Long.MAX_VALUE - 1, -1);
+    private ShadowedIds.Contents readUpToPoint(Link of) {
+        ShadowedIds shadow = shadows.apply(of);
+        boolean bounded = hasPoint(of) && !coverage.covers(of, partition, Long.MAX_VALUE - 1, -1);
         long deadline = System.nanoTime() + SHORT_SHADOW_NANOS;
-        while (bounded && coverage.covers(link, partition, shadow.catchUp(), -1)) {
+        while (bounded && coverage.covers(of, partition, shadow.catchUp(), -1)) {
             if (System.nanoTime() - deadline > 0) {
-                LOG.warn("Transactions shadow {} of link {} ends before the recovery point", shard.index, link.name());
+                LOG.warn("Transactions shadow {} of link {} ends before the recovery point", shard.index, of.name());
                 return shadow.readAll(false);
             }
             LockSupport.parkNanos(RETRY_NANOS);

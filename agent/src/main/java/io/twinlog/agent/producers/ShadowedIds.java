@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LogTail;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Sighting;
 import io.twinlog.core.producers.TransactionalId.State;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,16 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The other cluster's transactional IDs in one partition, read ahead so that a promotion has little left to read. */
 final class ShadowedIds {
+    private final Broker broker;
     private final LogTail tail;
     private final Map<String, Logged> latest = new HashMap<>();
     private int coordinatorEpoch = -1;
 
     /** @param decision the entry before it, if this one completes a transaction */
-    record Logged(
-            Entry entry,
-            long offset,
-            int leaderEpoch,
-            @Nullable Entry decision) {}
+    record Logged(Entry entry, Sighting sighting, @Nullable Entry decision) {}
 
     /**
      * @param whole whether it reaches the recovery point
@@ -33,6 +31,7 @@ final class ShadowedIds {
     record Contents(Map<String, Logged> ids, boolean whole, int coordinatorEpoch) {}
 
     ShadowedIds(Broker broker, Link link, int partition) {
+        this.broker = broker;
         tail = new LogTail(broker, Shadow.TRANSACTIONS.topic(link.spec()), partition);
     }
 
@@ -67,7 +66,16 @@ final class ShadowedIds {
                         && before.entry().id().state() == State.ENDING
                         && (entry.id().state() == State.COMMITTED || entry.id().state() == State.ABORTED);
                 Entry decision = before != null && completes ? before.entry() : null;
-                latest.put(entry.name(), new Logged(entry, record.offset(), coordinatorEpoch, decision));
+                Link owner = entry.unfinished() == null
+                        ? null
+                        : Owners.of(broker.view(), entry.partitions(), entry.updatedMs());
+                Sighting sighting = Sighting.of(
+                        before == null ? null : before.sighting(),
+                        entry.id(),
+                        coordinatorEpoch,
+                        record.offset(),
+                        owner == null ? null : owner.spec().id());
+                latest.put(entry.name(), new Logged(entry, sighting, decision));
             } else if (read instanceof TransactionLog.TxnTombstone expired) {
                 latest.remove(expired.transactionId());
             }

@@ -11,6 +11,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.SpecChanges;
+import io.twinlog.core.producers.Settled;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -202,6 +203,11 @@ final class LinkChanges {
                 && Logbook.unfinishedCuts(site, link).isEmpty();
         if (link.state().inOffice() || deposedWhole) {
             checkAllCut(link);
+            if (link.state().inOffice() && Settled.isOwed(site.cluster, link)) {
+                throw new Refusal(
+                        "Link '" + link.name()
+                                + "' has transaction coordinators that missed the last flip; start their brokers, and repeat this.");
+            }
             return Logbook.remove(site, link, archive, "The link was deleted by " + orderedBy + ".");
         }
         return peers.beginRemoval(link, orderedBy)

@@ -5,6 +5,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Uncompared;
+import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
@@ -78,6 +79,14 @@ final class Logbook {
 
     Logbook cuts(Cuts cuts) {
         attachments.put(Cuts.KEY, Json.write(cuts));
+        return this;
+    }
+
+    /** Only the opening says so, and not a late cut. */
+    Logbook settled(boolean all, int generation) {
+        if (generation > link.generation()) {
+            attachments.put(Settled.KEY, Json.write(new Settled(generation, all)));
+        }
         return this;
     }
 

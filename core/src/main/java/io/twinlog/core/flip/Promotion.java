@@ -193,6 +193,7 @@ final class Promotion {
     /** The coordinators of a cluster that resumes still have their transactions, and the shadow is out of date. */
     private CompletableFuture<Cuts> settle(Cuts cuts, Order order) {
         if (order.resumes()) {
+            transactionsSettled = true;
             return settleGroups(cuts).thenApply(settled -> cuts);
         }
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
@@ -229,6 +230,7 @@ final class Promotion {
                         move,
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
+                                .settled(transactionsSettled, cuts.generation())
                                 .unsettled(transactionsWait, cuts.generation())
                                 .report(report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null), slices)
                                 .attachments())));

@@ -6,5 +6,10 @@ package io.twinlog.core.producers;
  * @param liveFrom the lowest producer epoch that the live instance can hold; -1 for the previous ID's last epoch
  * @param committed whether the transaction of that epoch committed and survived
  * @param anyProducer whether the live instance may hold a producer ID that was lost at the cut
+ * @param doubtful whether that transaction committed, but it is not known if it survived
  */
-public record Interruption(short liveFrom, boolean committed, boolean anyProducer) {}
+public record Interruption(short liveFrom, boolean committed, boolean anyProducer, boolean doubtful) {
+    public Interruption(short liveFrom, boolean committed, boolean anyProducer) {
+        this(liveFrom, committed, anyProducer, false);
+    }
+}

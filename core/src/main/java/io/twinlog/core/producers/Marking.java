@@ -24,6 +24,7 @@ public record Marking(int retiredBy, @Nullable Interruption interruption) {
     private static final long INTERRUPTED = 1L << 48;
     private static final long COMMITTED = 1L << 49;
     private static final long ANY_PRODUCER = 1L << 50;
+    private static final long DOUBTFUL = 1L << 52;
 
     /** Stands for a link in a mark; never {@link #CARRIED}. */
     public static int tag(UUID link) {
@@ -41,7 +42,8 @@ public record Marking(int retiredBy, @Nullable Interruption interruption) {
                         : new Interruption(
                                 (short) (startTime >>> 32),
                                 (startTime & COMMITTED) != 0,
-                                (startTime & ANY_PRODUCER) != 0));
+                                (startTime & ANY_PRODUCER) != 0,
+                                (startTime & DOUBTFUL) != 0));
     }
 
     public long encode() {
@@ -53,6 +55,7 @@ public record Marking(int retiredBy, @Nullable Interruption interruption) {
                 | INTERRUPTED
                 | Short.toUnsignedLong(interruption.liveFrom()) << 32
                 | (interruption.committed() ? COMMITTED : 0)
-                | (interruption.anyProducer() ? ANY_PRODUCER : 0);
+                | (interruption.anyProducer() ? ANY_PRODUCER : 0)
+                | (interruption.doubtful() ? DOUBTFUL : 0);
     }
 }

@@ -38,6 +38,8 @@ public record TransactionalId(
         FENCED,
         /** Its last transaction committed and survived the cut. */
         COMMITTED,
+        /** Its last transaction committed, and may or may not have survived. */
+        DOUBTFUL,
         /** It may have begun something that is gone, so it must abort and take a new producer ID. */
         MUST_ABORT
     }
@@ -51,16 +53,62 @@ public record TransactionalId(
     public TransactionalId carried(boolean exact, boolean survived) {
         if (mark != null && mark.interruption() != null) {
             Interruption earlier = mark.interruption();
-            return closed(new Interruption(earlier.liveFrom(), earlier.committed(), earlier.anyProducer() || !exact));
+            return closed(new Interruption(
+                    earlier.liveFrom(), earlier.committed(), earlier.anyProducer() || !exact, earlier.doubtful()));
         }
         if (exact && survived && isIdle()) {
             return with(new Marking(Marking.CARRIED, null));
         }
-        boolean ended = state != State.EMPTY && state != State.OPEN;
         return closed(new Interruption(
-                (short) (ended && epochPerTransaction ? producerEpoch - 1 : producerEpoch),
-                state == State.COMMITTED && (survived || mark != null),
-                !exact && producerEpoch >= NEARLY_USED_UP));
+                liveFrom(), state == State.COMMITTED && survived, !exact && producerEpoch >= NEARLY_USED_UP));
+    }
+
+    /** As {@link #carried}, where it is not known whether the cut kept this entry. A repeated commit gets no outcome. */
+    TransactionalId doubted(boolean exact) {
+        Interruption known = interruption();
+        if (known != null) {
+            return closed(new Interruption(known.liveFrom(), false, known.anyProducer() || !exact, claimsCommit()));
+        }
+        if (state != State.COMMITTED) {
+            return carried(exact, true);
+        }
+        if (exact) {
+            return new TransactionalId(
+                            producerId, previousProducerId, producerEpoch, State.EMPTY, epochPerTransaction, null)
+                    .carried(true, true);
+        }
+        return closed(new Interruption(liveFrom(), false, producerEpoch >= NEARLY_USED_UP, true));
+    }
+
+    boolean isLevelWith(TransactionalId other) {
+        return producerId == other.producerId && liveFrom() == other.liveFrom();
+    }
+
+    /** Whether a repeat of the last transaction's commit may be due a success. */
+    boolean claimsCommit() {
+        Interruption known = interruption();
+        return known == null ? state == State.COMMITTED : known.committed() || known.doubtful();
+    }
+
+    /** This interrupted entry, open or not to producer IDs that it does not know. */
+    TransactionalId admittingAny(boolean any) {
+        Interruption known = Objects.requireNonNull(interruption());
+        return closed(new Interruption(known.liveFrom(), known.committed(), any, known.doubtful()));
+    }
+
+    /** The lowest epoch that the live instance can hold. */
+    private short liveFrom() {
+        Interruption interruption = interruption();
+        if (interruption != null) {
+            return interruption.liveFrom();
+        }
+        boolean ended = state != State.EMPTY && state != State.OPEN;
+        return (short) (ended && epochPerTransaction ? producerEpoch - 1 : producerEpoch);
+    }
+
+    /** Whether this entry is certain to be later than another of the same transactional ID. */
+    boolean isAheadOf(TransactionalId other) {
+        return producerId == other.producerId ? liveFrom() > other.liveFrom() : previousProducerId == other.producerId;
     }
 
     /**
@@ -99,21 +147,8 @@ public record TransactionalId(
         return new TransactionalId(producerId, previousProducerId, clientEpoch, State.ABORTED, false, null);
     }
 
-    /**
-     * Whether this entry of the other cluster's says more than a marked one that this cluster has kept.
-     *
-     * @param handedOver whether this cluster set the kept one aside for the link that now returns
-     */
-    public boolean supersedes(TransactionalId kept, boolean handedOver) {
-        // The kept one is an exact copy of an earlier state of this one, or was unfinished when the link left.
-        Marking keptMark = Objects.requireNonNull(kept.mark);
-        if (keptMark.interruption() == null ? keptMark.retiredBy() == Marking.CARRIED : handedOver) {
-            return true;
-        }
-        // Another link's flip marks all idle IDs, also those that have gone on since they were last carried.
-        return mark == null
-                || (mark.retiredBy() == Marking.CARRIED && mark.interruption() != null)
-                || (producerId == kept.producerId && producerEpoch > kept.producerEpoch);
+    boolean isCarried() {
+        return mark != null && mark.retiredBy() == Marking.CARRIED;
     }
 
     public boolean isIdle() {
@@ -139,7 +174,10 @@ public record TransactionalId(
         if (epoch < interruption.liveFrom()) {
             return Standing.FENCED;
         }
-        return interruption.committed() && epoch == interruption.liveFrom() ? Standing.COMMITTED : Standing.MUST_ABORT;
+        if (epoch > interruption.liveFrom() || !(interruption.committed() || interruption.doubtful())) {
+            return Standing.MUST_ABORT;
+        }
+        return interruption.committed() ? Standing.COMMITTED : Standing.DOUBTFUL;
     }
 
     private TransactionalId closed(Interruption interruption) {

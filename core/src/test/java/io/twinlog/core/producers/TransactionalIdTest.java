@@ -83,26 +83,6 @@ class TransactionalIdTest {
     }
 
     @Test
-    void anEntryThatAnotherLinkRetiredCountsOnlyIfItIsAhead() {
-        TransactionalId kept = entry(5, State.COMMITTED, true).carried(true, true);
-        TransactionalId ahead = entry(6, State.COMMITTED, true).retired(1);
-
-        assertThat(ahead.supersedes(kept, true)).isTrue();
-        assertThat(kept.retired(1).supersedes(ahead, true)).isFalse();
-        assertThat(ahead.supersedes(kept.carried(false, true), false)).isFalse();
-    }
-
-    @Test
-    void aTransactionThatLeftOpenIsSupersededByHowItEnded() {
-        TransactionalId left = entry(5, State.OPEN, false).retired(1);
-        TransactionalId ended = entry(5, State.COMMITTED, false).retired(3);
-
-        assertThat(ended.supersedes(left, true)).isTrue();
-        assertThat(ended.supersedes(entry(5, State.ABORTED, false).carried(true, true), false))
-                .isTrue();
-    }
-
-    @Test
     void onlyAnInterruptedEntrysOwnProducerIdIsGivenBack() {
         TransactionalId interrupted = entry(5, State.OPEN, false).carried(false, true);
 
@@ -143,8 +123,12 @@ class TransactionalIdTest {
 
     @Property(seed = "1")
     void aMarkSurvivesAsANegativeStartTime(
-            @ForAll int tag, @ForAll short epoch, @ForAll boolean committed, @ForAll boolean any) {
-        Marking mark = new Marking(tag, new Interruption(epoch, committed, any));
+            @ForAll int tag,
+            @ForAll short epoch,
+            @ForAll boolean committed,
+            @ForAll boolean any,
+            @ForAll boolean doubtful) {
+        Marking mark = new Marking(tag, new Interruption(epoch, committed, any, doubtful));
 
         assertThat(mark.encode()).isNegative();
         assertThat(Marking.decode(mark.encode())).isEqualTo(mark);

@@ -1,0 +1,47 @@
+package io.twinlog.core.producers;
+
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.link.Link;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Stored when a promotion opens, from release 0.3.1. Each transaction coordinator settles once in a generation: before
+ * the opening, or else before it serves, and it then stores its own note.
+ *
+ * @param all whether every coordinator had settled
+ */
+public record Settled(int generation, boolean all) {
+    /** The name of the attachment. */
+    public static final String KEY = "settled";
+
+    /** @param coordinators how many the cluster has */
+    public record Note(int generation, int coordinators) {
+        public static String key(int partition) {
+            return KEY + "." + partition;
+        }
+    }
+
+    /** Empty if an earlier release opened the generation that this cluster writes, or no flip did. */
+    public static Optional<Settled> of(LocalCluster cluster, Link link) {
+        return cluster.attachment(link.name(), KEY, Settled.class)
+                .filter(settled -> link.phase().writerSide() && settled.generation() == link.generation());
+    }
+
+    /** Whether a coordinator has yet to settle. */
+    public static boolean isOwed(LocalCluster cluster, Link link, int partition) {
+        return of(cluster, link).filter(opening -> !opening.all()).isPresent()
+                && note(cluster, link, partition).isEmpty();
+    }
+
+    /** Whether any has, and so still needs the link and its shadow. */
+    public static boolean isOwed(LocalCluster cluster, Link link) {
+        int coordinators = note(cluster, link, 0).map(Note::coordinators).orElse(1);
+        return IntStream.range(0, coordinators).anyMatch(partition -> isOwed(cluster, link, partition));
+    }
+
+    private static Optional<Note> note(LocalCluster cluster, Link link, int partition) {
+        return cluster.attachment(link.name(), Note.key(partition), Note.class)
+                .filter(note -> note.generation() == link.generation());
+    }
+}

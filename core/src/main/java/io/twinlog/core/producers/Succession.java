@@ -1,0 +1,158 @@
+package io.twinlog.core.producers;
+
+import io.twinlog.core.producers.Judge.Stage;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a promoted cluster's coordinator makes of a transactional ID that is not in use there. IDs belong to no link, so
+ * each link's flip settles them all. It never moves one backwards, and only the link that a transaction wrote judges it.
+ *
+ * @param own the link that flips
+ * @param others the other links that the same cluster writes, or wrote until they were promoted here
+ * @param exact whether the shadow shows all that any producer has done
+ * @param shared whether this cluster writes another link, so that a marked entry may still be the last word on its ID
+ */
+public record Succession(Judge own, List<Judge> others, boolean exact, boolean shared) {
+    private enum Fate {
+        KEPT,
+        LOST,
+        UNKNOWN
+    }
+
+    /**
+     * Whether the other cluster's record says more than the marked entry that this one has.
+     *
+     * @param settled whether another link had that record in its shadow when it was last promoted here
+     */
+    public boolean prefers(Sighting theirs, boolean settled, TransactionalId ours) {
+        TransactionalId id = theirs.id();
+        // The other cluster's entries are older than a handover until it has settled that.
+        if (own.blind() || own.hasRetired(id)) {
+            return id.isAheadOf(ours);
+        }
+        if (theirs.used() && own.link().equals(theirs.link())) {
+            return true;
+        }
+        Judge wrote = others.stream()
+                .filter(other -> other.link().equals(theirs.link()))
+                .findFirst()
+                .orElse(null);
+        if (wrote != null && wrote.stage() != Stage.STANDBY) {
+            // That link's promotion settles it, and the ID may have been used here since.
+            return false;
+        }
+        if (wrote != null && wrote.blind() && isLossy()) {
+            return id.isAheadOf(ours);
+        }
+        // What that cluster has not used is a copy of this one's, and may be an old one.
+        boolean mayBeLater = shared || awaited(ours) != null;
+        return !mayBeLater || id.isAheadOf(ours) || (theirs.used() && !settled && !ours.isAheadOf(id));
+    }
+
+    /** @param heard the record's ID with the last epoch that its producer is sure to have heard of */
+    public TransactionalId adopt(Sighting theirs, TransactionalId heard) {
+        List<Judge> judges = judgesOf(theirs);
+        Fate fate =
+                theirs.id().claimsCommit() || judges.size() == 1 ? fate(theirs, judges) : fate(theirs, List.of(own));
+        // The producer of a link that failed over may have lost more than its last transaction.
+        boolean whole = exact && judges.stream().anyMatch(judge -> judge.stage() != Stage.FAILED_OVER);
+        TransactionalId id = whole && fate != Fate.LOST ? theirs.id() : heard;
+        boolean aborted = Stream.concat(Stream.of(own), judges.size() == 1 ? judges.stream() : Stream.empty())
+                .anyMatch(judge -> judge.abortedProducers().contains(id.producerId()) && (judge == own || !whole));
+        return carry(id, whole, fate, aborted);
+    }
+
+    /** @param theirs null if the other cluster has never heard of the ID, as far as the shadows tell */
+    public TransactionalId keep(TransactionalId ours, TransactionalId heard, @Nullable Sighting theirs) {
+        // A failover to the other cluster missed this entry. If the ID was that link's, its commit is lost.
+        boolean missed = theirs == null && !own.blind() && own.hasRetired(ours);
+        if (missed && !shared) {
+            return ours.unconfirmed();
+        }
+        boolean closedThere = theirs != null && theirs.id().interruption() != null;
+        boolean goesOn = exact && !missed && !closedThere;
+        boolean aborted = own.abortedProducers().contains(ours.producerId());
+        TransactionalId kept;
+        if (closedThere && !aborted && !ours.claimsCommit() && claimsSameTransaction(theirs, ours)) {
+            kept = theirs.id().doubted(false);
+        } else {
+            Fate fate = missed || isInDoubt(ours, theirs) ? Fate.UNKNOWN : Fate.KEPT;
+            kept = carry(goesOn ? ours : heard, goesOn, fate, aborted);
+        }
+        Judge awaited = awaited(ours);
+        Interruption before = ours.interruption();
+        // Only for a closed entry does the other cluster give out a new producer ID, which a failover may lose.
+        if (isLossy() && closedThere) {
+            kept = kept.admittingAny(true);
+        } else if (before != null && (ours.isCarried() || awaited != null)) {
+            kept = kept.admittingAny(before.anyProducer());
+        }
+        return awaited == null ? kept : kept.retired(Marking.tag(awaited.link()));
+    }
+
+    /** Whether a cut may have taken the commit that this cluster's entry shows. */
+    private boolean isInDoubt(TransactionalId ours, @Nullable Sighting theirs) {
+        // Another link's switchover copies commits that their own link has yet to judge.
+        boolean unjudged = isLossy() && ours.isCarried() && ours.interruption() == null;
+        if (own.blind()) {
+            return ours.interruption() == null && !own.hasRetired(ours);
+        }
+        if (theirs == null) {
+            return unjudged;
+        }
+        Interruption cut = theirs.id().interruption();
+        return (cut != null && !(cut.committed() && theirs.id().isLevelWith(ours)))
+                || (unjudged && theirs.used() && ours.isAheadOf(theirs.id()))
+                || (isLossy() && claimsSameTransaction(theirs, ours) && fate(theirs, judgesOf(theirs)) != Fate.KEPT);
+    }
+
+    private static boolean claimsSameTransaction(Sighting theirs, TransactionalId ours) {
+        return theirs.id().claimsCommit() && theirs.id().isLevelWith(ours);
+    }
+
+    /** The link, if any, that set an entry aside and has had no point since, so that no shadow shows what became of it. */
+    private @Nullable Judge awaited(TransactionalId ours) {
+        return others.stream()
+                .filter(other -> other.blind() && other.hasRetired(ours))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static TransactionalId carry(TransactionalId id, boolean exact, Fate fate, boolean aborted) {
+        if (aborted && !id.epochPerTransaction()) {
+            return id.abortedByCut(exact, fate == Fate.KEPT);
+        }
+        boolean goesOn = exact && !(aborted && id.isIdle());
+        return fate == Fate.UNKNOWN ? id.doubted(goesOn) : id.carried(goesOn, fate == Fate.KEPT);
+    }
+
+    private List<Judge> judgesOf(Sighting theirs) {
+        List<Judge> all = Stream.concat(Stream.of(own), others.stream()).toList();
+        List<Judge> named =
+                all.stream().filter(judge -> judge.link().equals(theirs.link())).toList();
+        return named.isEmpty() ? all : named;
+    }
+
+    private Fate fate(Sighting theirs, List<Judge> judges) {
+        List<Fate> fates =
+                judges.stream().map(judge -> fate(theirs, judge)).distinct().toList();
+        return fates.size() == 1 ? fates.get(0) : Fate.UNKNOWN;
+    }
+
+    private Fate fate(Sighting theirs, Judge judge) {
+        if (judge.keeps().test(theirs)) {
+            return Fate.KEPT;
+        }
+        if (judge.stage() == Stage.STANDBY) {
+            // That link's own flip will judge it.
+            return isLossy() ? Fate.UNKNOWN : Fate.KEPT;
+        }
+        return theirs.used() ? Fate.LOST : Fate.UNKNOWN;
+    }
+
+    private boolean isLossy() {
+        return own.stage() == Stage.FAILED_OVER;
+    }
+}

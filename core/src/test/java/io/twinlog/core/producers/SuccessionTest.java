@@ -1,0 +1,70 @@
+package io.twinlog.core.producers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The model of settling, in both transaction versions, and weakened rules that it must catch. */
+class SuccessionTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 30_000);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyAnswerIsTrueAndNoFencedInstanceReturns(boolean perTransaction) {
+        int confirmed = 0;
+        int denied = 0;
+        int fenced = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            SimApplication run = new SimApplication(seed, perTransaction, rules -> rules);
+            try {
+                run.run();
+            } catch (IllegalStateException broken) {
+                throw new AssertionError("Seed " + seed + ":\n" + String.join("\n", run.trace), broken);
+            }
+            confirmed += run.confirmed;
+            denied += run.denied;
+            fenced += run.fencedZombies;
+        }
+        assertThat(List.of(confirmed, denied, fenced)).allMatch(count -> count > 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLinkThatFlipsMustNotJudgeAlone(boolean perTransaction) {
+        assertThat(broken(perTransaction, rules -> new Succession(rules.own(), List.of(), rules.exact(), false)))
+                .contains(
+                        "a fenced instance can go on",
+                        "a commit is abortable although it is visible",
+                        "a commit is confirmed although a cut took its records");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakeBackMustNotBelieveItsOldShadow(boolean perTransaction) {
+        UnaryOperator<Succession> sighted = rules -> {
+            Judge own = rules.own();
+            Judge believing = new Judge(own.link(), own.stage(), false, own.keeps(), own.abortedProducers());
+            return new Succession(believing, rules.others(), rules.exact(), rules.shared());
+        };
+
+        assertThat(broken(perTransaction, sighted))
+                .contains("a fenced instance can go on", "a commit is abortable although it is visible");
+    }
+
+    private static Set<String> broken(boolean perTransaction, UnaryOperator<Succession> weaken) {
+        Set<String> broken = new HashSet<>();
+        for (int seed = 0; seed < SEEDS; seed++) {
+            try {
+                new SimApplication(seed, perTransaction, weaken).run();
+            } catch (IllegalStateException e) {
+                broken.add(e.getMessage());
+            }
+        }
+        return broken;
+    }
+}
