@@ -1,7 +1,7 @@
 """West becomes the writer, and new instances take IDs over and commit there. East fails over and dies before west has
 rejoined, so west takes the link back with all that it wrote. Its shadow of east's transaction log is older than that."""
 
-from lib import main, need, pair, read, until
+from lib import attempt, main, need, pair, read, until
 from settling import Payer
 
 
@@ -18,7 +18,9 @@ def check():
         p.command("failover", p.east, "--depose-live-writer")
         p.act("kill", "east")
 
-        p.command("failover", p.west, "--vouch-peer-dead")
+        # It is refused until west has missed east.
+        take_back = ("failover", "--bootstrap-server", p.west, "--vouch-peer-dead")
+        until(lambda: attempt(*take_back).returncode == 0, "the take-back")
 
         need(all(read(p.west, "pay", i) == ["r0"] for i in range(4)), "inconclusive: west has lost a commit")
         wrong = [fault for payer in kept for fault in payer.expect(p.west, survived=True)]
