@@ -2,17 +2,21 @@ package io.twinlog.core.sim;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Event;
+import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +31,8 @@ import java.util.function.Function;
 /** One run of a broker's process, with the real lease keeper and the real driver in it. */
 final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Registry {
     static final LocalCluster.Topic TOPIC = new LocalCluster.Topic("orders", new UUID(1, 1), 3);
+
+    private static final Duration SETTLING_PAUSE = Duration.ofSeconds(1);
 
     private record Route(Driver.Audience audience, Function<Call<?>, CompletableFuture<?>> handler) {}
 
@@ -50,6 +56,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     private final Map<Class<?>, Route> routes = new HashMap<>();
     private final NodeClock clock;
     private long wallClockError;
+    private boolean settling;
 
     /** Kafka lets a broker serve only once it has caught up with the metadata log. */
     SimBroker(World world, SimCluster cluster, int id) {
@@ -67,6 +74,24 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         peerRoutes.start();
         leases.start();
         driver.start();
+        settleLate();
+    }
+
+    /** Transaction coordinators that missed an opening settle by themselves, and store that they have. */
+    private void settleLate() {
+        Link link = view.link();
+        if (settling || link == null || !Settled.isOwed(this, link)) {
+            return;
+        }
+        settling = true;
+        Map<String, String> notes = new HashMap<>();
+        String note = Json.write(new Settled.Note(link.generation(), TOPIC.partitions()));
+        world.steps.led(this).forEach(index -> notes.put(Settled.Note.key(index), note));
+        world.network.from(this).call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, notes), SETTLING_PAUSE);
+        schedule(SETTLING_PAUSE, () -> {
+            settling = false;
+            settleLate();
+        });
     }
 
     void apply(Image image) {
@@ -81,6 +106,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         view = image;
         leases.metadataChanged();
         driver.metadataChanged();
+        settleLate();
         world.promises.checkWriters();
     }
 
