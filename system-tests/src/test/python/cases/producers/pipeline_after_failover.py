@@ -8,7 +8,6 @@ from confluent_kafka import Consumer, KafkaException, Producer
 
 from lib import QUIET, main, named, need, pair, read, until, write
 
-
 PIPELINES = range(4)  # A connection that happens to open wakes one by luck.
 
 
