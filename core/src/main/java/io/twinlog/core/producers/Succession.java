@@ -75,7 +75,7 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
         boolean goesOn = exact && !missed && !closedThere;
         boolean aborted = own.abortedProducers().contains(ours.producerId());
         TransactionalId kept;
-        if (closedThere && !aborted && !ours.claimsCommit() && claimsSameTransaction(theirs, ours)) {
+        if (theirs != null && closedThere && !aborted && !ours.claimsCommit() && claimsSameTransaction(theirs, ours)) {
             kept = theirs.id().doubted(false);
         } else {
             Fate fate = missed || isInDoubt(ours, theirs) ? Fate.UNKNOWN : Fate.KEPT;
