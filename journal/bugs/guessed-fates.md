@@ -1,6 +1,6 @@
 # `lost` and replay guessed what had become of a record
 
-IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, K18
+IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, core-4, K18
 State: fixed
 Found by: a model testing `lost`, reports and replay, and one testing random load
 

@@ -18,7 +18,8 @@ def replay_to_a_third_cluster(p):
         )
         third = Pair(folder).east
         attempt("open", "--bootstrap-server", third)
-        admin(third).create_topics([NewTopic("cards", 1, 1)])["cards"].result(30)
+        client = admin(third)
+        client.create_topics([NewTopic("cards", 1, 1)])["cards"].result(30)
         choice = ["--link", "cards", "--all", *producers_done()]
         done = attempt("quarantine", "replay", "--bootstrap-server", p.east, "--writer", third, *choice)
         return done, len(values(third, "cards"))
@@ -62,9 +63,9 @@ def check():
         p.act("heal", "east")
         p.act("start", "east")
         p.command("rejoin", p.east, "--all-links")
-        foreign, written = replay_to_a_third_cluster(p)
         choices = [("--link", "cards"), ("--link", "wires")] if CONTROL else [(), ()]
         replays = [replay(p, "east", "west", "--all", *choice) for choice in choices]
+        foreign, written = replay_to_a_third_cluster(p)
         log = values(p.west, "cards") + values(p.west, "wires")
         need(
             len(log) == len(set(log)) == 200 and written == 0 and "no part of link" in foreign.stderr,

@@ -1,7 +1,9 @@
 package io.twinlog.agent.status;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.DeletedTopics;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;
@@ -30,6 +32,15 @@ final class ClusterProblems {
                 }
             });
         }
+        for (TopicImage topic : view.image().topics().topicsById().values()) {
+            if (serves(view, link, topic.name())) {
+                topic.partitions().forEach((index, partition) -> {
+                    if (!partition.hasLeader()) {
+                        leaderless.add(topic.name() + "-" + index);
+                    }
+                });
+            }
+        }
         List<Problem> problems = new ArrayList<>();
         boolean standby = !link.phase().writerSide();
         if (!leaderless.isEmpty()) {
@@ -56,5 +67,15 @@ final class ClusterProblems {
                     "Start the standby's other brokers, or let them catch up."));
         }
         return problems;
+    }
+
+    /** Whether the link's groups, transactions or cuts need an internal topic. */
+    private static boolean serves(LinkView view, Link link, String topic) {
+        Link shadowed = view.linkOfShadow(topic);
+        return shadowed != null
+                ? shadowed.name().equals(link.name()) && !link.phase().writerSide()
+                : Internal.isInternal(topic)
+                        && !topic.startsWith(DeletedTopics.PREFIX)
+                        && !topic.startsWith(Internal.PREFIX + ".");
     }
 }

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** The headers by which a replay's copy of a record is known. */
@@ -42,6 +43,14 @@ final class Copies {
             }
         }
         return copy;
+    }
+
+    static long bytes(ProducerRecord<byte[], byte[]> copy) {
+        return Stream.concat(
+                        Stream.of(copy.key(), copy.value()),
+                        Stream.of(copy.headers().toArray()).map(header -> header.value()))
+                .mapToLong(part -> part == null ? 1 : part.length)
+                .sum();
     }
 
     /** Oldest first. Empty unless a replay wrote the record. */

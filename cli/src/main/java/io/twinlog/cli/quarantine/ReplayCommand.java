@@ -149,9 +149,10 @@ final class ReplayCommand extends ClusterCommand {
                 show(ranges, replay(holder, ranges, survey, destination));
             }
         } catch (KafkaException e) {
-            throw new Refusal("The replay stopped ("
-                    + Objects.requireNonNullElse(e.getCause(), e).getMessage()
-                    + "); check that --writer names the writer and repeat it, which writes no record twice.");
+            throw new Refusal(
+                    "The replay stopped ("
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage()
+                            + "); check that --writer names the writer, that no other replay runs and that no quota starves it, and repeat it, which writes no record twice.");
         }
     }
 

@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replay's transactions. They share one transactional ID, so a second replay fences the first. An open one holds up
@@ -30,6 +33,12 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class ReplayProducer implements AutoCloseable {
     private static final long TIMEOUT_MS = 10_000;
     private static final long SLOWEST_BYTES_A_MS = 2_000;
+    private static final Duration SENDING = Duration.ofSeconds(2);
+
+    /** What a transaction still has to send when it stops taking records. */
+    private static final int WINDOW_BYTES = 256 << 10;
+
+    private static final long SIGNAL_POLL_MS = 50;
 
     private final KafkaProducer<byte[], byte[]> producer;
     private final boolean compresses;
@@ -62,50 +71,88 @@ final class ReplayProducer implements AutoCloseable {
     }
 
     /**
-     * Writes all of the records or none.
+     * Writes groups of records in one transaction, for as long as that stays short. A quota or a slow line decides how many.
      *
-     * @param stillRight asked once they are in the writer's logs
+     * @param stillRight asked of those that are in the writer's logs, with their number
      * @param refused told of each topic that does not take a record, and why
-     * @return whether they are committed
+     * @return how many of the groups are committed; 0 after an abort
      */
-    synchronized boolean write(
-            List<ProducerRecord<byte[], byte[]>> records,
-            Predicate<List<RecordMetadata>> stillRight,
+    synchronized int write(
+            List<List<ProducerRecord<byte[], byte[]>>> groups,
+            BiPredicate<List<RecordMetadata>, Integer> stillRight,
             BiConsumer<String, String> refused) {
         checkRunning();
-        List<RecordMetadata> stored = Collections.synchronizedList(new ArrayList<>());
-        Map<String, String> refusals = new ConcurrentHashMap<>();
+        Sending sending = new Sending();
+        long began = System.nanoTime();
+        int sent = 0;
         producer.beginTransaction();
         try {
-            for (int i = 0; i < records.size() && !stopping; i++) {
-                String topic = records.get(i).topic();
-                producer.send(records.get(i), (place, failure) -> {
-                    if (failure == null) {
-                        stored.add(place);
-                    } else if (isRefusal(failure)) {
-                        refusals.putIfAbsent(topic, Futures.message(failure));
-                    }
-                });
-            }
+            do {
+                groups.get(sent++).forEach(sending::send);
+            } while (sent < groups.size() && !stopping && System.nanoTime() - began < SENDING.toNanos());
         } catch (KafkaException e) {
             // A send throws once an earlier one has failed.
             producer.flush();
-            if (refusals.isEmpty()) {
+            if (sending.refusals.isEmpty()) {
                 throw e;
             }
         }
-        if (!stopping) {
-            producer.flush();
+        sending.awaitRoom(WINDOW_BYTES);
+        if (sending.failure != null && sending.refusals.isEmpty()) {
+            throw new KafkaException(sending.failure);
         }
-        // After any other failure, the commit throws it.
-        if (!stopping && refusals.isEmpty() && (stored.size() < records.size() || stillRight.test(stored))) {
+        if (!stopping && sending.refusals.isEmpty() && stillRight.test(sending.stored, sent)) {
             producer.commitTransaction();
-            return true;
+            return sent;
         }
         producer.abortTransaction();
         checkRunning();
-        refusals.forEach(refused);
-        return false;
+        sending.refusals.forEach(refused);
+        return 0;
+    }
+
+    /** The records of one transaction, of which few are on their way at a time. */
+    private final class Sending {
+        final List<RecordMetadata> stored = Collections.synchronizedList(new ArrayList<>());
+        final Map<String, String> refusals = new ConcurrentHashMap<>();
+        volatile @Nullable Exception failure;
+        private final Semaphore room = new Semaphore(WINDOW_BYTES);
+
+        void send(ProducerRecord<byte[], byte[]> record) {
+            int bytes = (int) Math.min(WINDOW_BYTES, Copies.bytes(record));
+            if (!awaitRoom(bytes)) {
+                return;
+            }
+            try {
+                producer.send(record, (place, error) -> {
+                    if (error == null) {
+                        stored.add(place);
+                    } else if (isRefusal(error)) {
+                        refusals.putIfAbsent(record.topic(), Futures.message(error));
+                    } else if (failure == null) {
+                        failure = error;
+                    }
+                    room.release(bytes);
+                });
+            } catch (KafkaException e) {
+                room.release(bytes);
+                throw e;
+            }
+        }
+
+        /** False if a signal came first. */
+        boolean awaitRoom(int bytes) {
+            try {
+                while (!stopping) {
+                    if (room.tryAcquire(bytes, SIGNAL_POLL_MS, TimeUnit.MILLISECONDS)) {
+                        return true;
+                    }
+                }
+            } catch (InterruptedException e) {
+                stopping = true;
+            }
+            return false;
+        }
     }
 
     /** Whether one topic's settings are the cause, so that the others can go on. */

@@ -93,23 +93,25 @@ final class ReplayRound {
     }
 
     void flush() {
-        List<Item> items;
-        do {
-            waiting.removeIf(this::leaveOut);
-            items = inKeyOrder();
-        } while (!items.isEmpty() && !write(items));
-        for (Item item : items) {
-            item.range().noteReplayed(item.record());
-            NewerValues.Latest latest = newer.of(item.record());
-            if (latest != null) {
-                latest.replayed(item.name());
-            }
+        for (waiting.removeIf(this::leaveOut); !waiting.isEmpty(); waiting.removeIf(this::leaveOut)) {
+            List<List<Item>> groups = inKeyOrder();
+            int written = write(groups);
+            groups.subList(0, written).forEach(group -> group.forEach(this::noteReplayed));
+            List<List<Item>> done = waiting.subList(0, written);
+            done.forEach(group -> group.forEach(item -> tally.add(
+                    item.range().saved.id(), item.fate() == Fate.REPLAYED ? Count.REPLAYED : Count.SUPERSEDED, 1)));
+            done.clear();
         }
-        waiting.forEach(group -> group.forEach(item -> tally.add(
-                item.range().saved.id(), item.fate() == Fate.REPLAYED ? Count.REPLAYED : Count.SUPERSEDED, 1)));
-        waiting.clear();
         waitingRecords = 0;
         waitingBytes = 0;
+    }
+
+    private void noteReplayed(Item item) {
+        item.range().noteReplayed(item.record());
+        NewerValues.Latest latest = newer.of(item.record());
+        if (latest != null) {
+            latest.replayed(item.name());
+        }
     }
 
     /** Counts a group that is superseded or that the writer does not take, and says whether it is one. */
@@ -133,41 +135,53 @@ final class ReplayRound {
     }
 
     /** Leaves out a value whose successor is replayed before it, as compaction would. */
-    private List<Item> inKeyOrder() {
+    private List<List<Item>> inKeyOrder() {
         Map<NewerValues.Latest, Name> replayed = new HashMap<>();
-        List<Item> items = new ArrayList<>();
-        for (Item item : waiting.stream().flatMap(List::stream).toList()) {
-            NewerValues.Latest latest = newer.of(item.record());
-            Name last = latest == null ? null : replayed.getOrDefault(latest, latest.replayed);
-            if (last == null || Name.AGE.compare(last, item.name()) < 0) {
-                replayed.put(latest, item.name());
-                items.add(item);
+        List<List<Item>> groups = new ArrayList<>();
+        for (List<Item> group : waiting) {
+            List<Item> items = new ArrayList<>();
+            for (Item item : group) {
+                NewerValues.Latest latest = newer.of(item.record());
+                Name last = latest == null ? null : replayed.getOrDefault(latest, latest.replayed);
+                if (last == null || Name.AGE.compare(last, item.name()) < 0) {
+                    replayed.put(latest, item.name());
+                    items.add(item);
+                }
             }
+            groups.add(items);
         }
-        return items;
+        return groups;
     }
 
-    /** An application may write a key at any moment, so the logs are read once more before the commit. */
-    private boolean write(List<Item> items) {
+    /**
+     * An application may write a key at any moment, so the logs are read once more before the commit.
+     *
+     * @return how many of the groups are written
+     */
+    private int write(List<List<Item>> groups) {
         ReplayProducer producer = target.producer();
-        if (producer == null) {
-            return true;
+        Set<RangeReplay> ranges =
+                groups.stream().flatMap(List::stream).map(Item::range).collect(Collectors.toSet());
+        if (producer == null || ranges.isEmpty()) {
+            return groups.size();
         }
-        beforeWriting.accept(items.stream().map(Item::range).collect(Collectors.toSet()));
-        var records = items.stream()
-                .map(item -> Copies.of(
-                        item.range(),
-                        item.record(),
-                        target.logs().topic(item.record().topic()).maxBytes(),
-                        producer.compresses()))
+        beforeWriting.accept(ranges);
+        var records = groups.stream()
+                .map(group -> group.stream()
+                        .map(item -> Copies.of(
+                                item.range(),
+                                item.record(),
+                                target.logs().topic(item.record().topic()).maxBytes(),
+                                producer.compresses()))
+                        .toList())
                 .toList();
         return producer.write(
                 records,
-                written -> {
+                (stored, sent) -> {
                     if (!target.overwrites()) {
-                        newer.catchUp(written);
+                        newer.catchUp(stored);
                     }
-                    return items.stream().noneMatch(this::isOverwritten);
+                    return groups.stream().limit(sent).flatMap(List::stream).noneMatch(this::isOverwritten);
                 },
                 tally::refused);
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,18 @@ public final class Statuses {
 
     private static final String UPGRADE = "upgrade-unfinished";
 
+    /** What one cluster cannot reach. The other tells the protocol's other problems from the link's state. */
+    private static final Set<String> CONTACTS =
+            Set.of("witness-silent", "two-witnesses", "no-controller", "peer-silent");
+
     private Statuses() {}
+
+    /** The blocking problems of this cluster's protocol that the other one cannot see for itself. */
+    public static List<Problem> forPeer(Steps.ProtocolView protocol) {
+        return protocol.problems().stream()
+                .filter(problem -> problem.blocking() && CONTACTS.contains(problem.code()))
+                .toList();
+    }
 
     /** @param peer what the other cluster's brokers found; null if it does not answer */
     public static LinkStatus of(
@@ -57,14 +69,12 @@ public final class Statuses {
                     "Mirroring is paused, so a failover loses all that has been written since.",
                     "Run 'twinlog link resume'."));
         }
-        problems.addAll(found.problems());
+        Set<String> diagnosed = protocol.problems().stream().map(Problem::code).collect(Collectors.toSet());
+        found.problems().stream()
+                .filter(problem -> !CONTACTS.contains(problem.code()) || !diagnosed.contains(problem.code()))
+                .forEach(problems::add);
         if (peerState != null && peer == null) {
-            // On the standby it blocks no more than a silent writer does.
-            problems.add(new Problem(
-                    "peer-slow",
-                    writerSide,
-                    "The other cluster did not report in time, so its problems are not known.",
-                    "Ask again, or run the command against that cluster."));
+            problems.add(slowPeer(writerSide));
         }
         FirstCopy.problem(found.figures()).ifPresent(problems::add);
         // While the other cluster is silent every sync fails, and the protocol has said why.
@@ -102,6 +112,15 @@ public final class Statuses {
                 Stream.concat(protocol.syncs().stream(), found.syncs().stream()).toList(),
                 problems,
                 releases);
+    }
+
+    /** On the standby it blocks no more than a silent writer does. */
+    private static Problem slowPeer(boolean writerSide) {
+        return new Problem(
+                "peer-slow",
+                writerSide,
+                "The other cluster did not report in time, so its problems are not known.",
+                "Ask again, or run the command against that cluster.");
     }
 
     /** Releases that speak one protocol differ only here. */
