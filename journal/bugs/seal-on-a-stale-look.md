@@ -1,6 +1,6 @@
 # A take-back or an automatic failover stopped a writer that had a lease
 
-IDs: flips-5, K48
+IDs: flips-5, K48, bflips-1
 State: fixed
 Found by: a model testing flips and the one writer
 
@@ -22,6 +22,9 @@ through `Hold`: the standby stores that it grants nothing, looks again, and the 
 The first design held at the witness too. A standby that died then would have stopped the writer for good. A hold that expires does not help, since
 the standby's own seal cannot be made to fail once it has. So the witness's conditional seal decides, and the standby does not introduce itself to a
 restarted witness while it holds.
+
+The first fix went by the witness's version as it was once heard. When a witness went back to 0.3.0, the standby held and let go nine times a second and never failed over.
+The witness's own answer now shows whether it can seal.
 
 ## Test
 

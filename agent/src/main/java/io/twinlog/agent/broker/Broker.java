@@ -204,6 +204,11 @@ public final class Broker implements LocalCluster {
     }
 
     @Override
+    public long metadataOffset() {
+        return view.image().offset();
+    }
+
+    @Override
     public int protocolWith(Link link) {
         return service(Versions.class).spokenWith(link);
     }

@@ -20,6 +20,9 @@ public interface LocalCluster {
     /** Whether this broker believes that it is the driver. For a while two may. */
     boolean isDriver();
 
+    /** How far into the metadata log this view reaches. */
+    long metadataOffset();
+
     List<Link> links();
 
     /** The protocol that every node of this cluster, the other cluster and the witness speak; 0 until all were heard. */

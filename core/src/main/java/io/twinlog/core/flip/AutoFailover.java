@@ -135,7 +135,8 @@ final class AutoFailover {
                     "failover-observed",
                     "only observing, and would have failed over, losing at most " + sight.lossMs() + " ms of writes");
         }
-        CompletableFuture<?> stored = Hold.isUnderstood(job) ? Hold.begin(job) : failover.seal(order());
+        CompletableFuture<?> stored =
+                Hold.isUnderstood(job, sight.witness()) ? Hold.begin(job) : failover.seal(order());
         return stored.thenApply(next -> RECHECK);
     }
 

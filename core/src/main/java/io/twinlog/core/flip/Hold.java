@@ -31,9 +31,9 @@ final class Hold {
         id = Objects.requireNonNull(link.state().hold());
     }
 
-    /** An earlier release goes on granting. */
-    static boolean isUnderstood(Job job) {
-        return job.site.cluster.protocolWith(job.link) >= ProtocolVersion.FOURTH;
+    /** An earlier release goes on granting. A witness can go back to one at any time. */
+    static boolean isUnderstood(Job job, Standing witness) {
+        return witness.grants() != null && job.site.cluster.protocolWith(job.link) >= ProtocolVersion.FOURTH;
     }
 
     static CompletableFuture<Link> begin(Job job) {
@@ -51,11 +51,11 @@ final class Hold {
     }
 
     private CompletableFuture<Standing> sealWitness(Look look) {
-        Seal seal = new Seal(id, look.witness().boot(), look.witness().grants());
-        return look.due()
-                ? job.contacts
-                        .sealWitness(link, seal)
-                        .exceptionallyCompose(lost -> job.contacts.sealWitness(link, seal))
-                : completedFuture(look.witness());
+        Long grants = look.witness().grants();
+        if (!look.due() || grants == null) {
+            return completedFuture(look.witness());
+        }
+        Seal seal = new Seal(id, look.witness().boot(), grants);
+        return job.contacts.sealWitness(link, seal).exceptionallyCompose(lost -> job.contacts.sealWitness(link, seal));
     }
 }

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -22,22 +24,21 @@ import java.util.concurrent.CompletableFuture;
 final class Rehearsal {
     private static final String REFUSED = "The standby could not open with all that the writer has";
 
-    /** For a broker that has yet to see the final point, or a leader that is changing. */
+    /** For a leader that is changing. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration RECHECK = Duration.ofMillis(20);
+    private static final Duration TIMEOUT = Duration.ofSeconds(4);
     private static final int MOST_NAMED = 3;
 
     private final Site site;
     private final Link link;
     private final Positions point;
-    private final long deadlineNanos;
 
     Rehearsal(Site site, Link link, Positions point) {
         this.site = site;
         this.link = link;
         this.point = point;
-        deadlineNanos = site.loop.nanos() + PATIENCE.toNanos();
     }
 
     static boolean refused(Throwable failure) {
@@ -47,25 +48,45 @@ final class Rehearsal {
 
     /** Refused unless every partition would open at the final point. */
     CompletableFuture<Done> run() {
+        return findUnfit()
+                .thenCompose(unfit -> unfit.isEmpty()
+                        ? completedFuture(Done.DONE)
+                        : awaitPoint().thenCompose(seen -> insist(site.loop.nanos() + PATIENCE.toNanos())));
+    }
+
+    /** A broker whose metadata lags goes by an earlier point. */
+    private CompletableFuture<?> awaitPoint() {
+        return site.call(Address.CONTROLLER, new Store.ReadLinks(), Site.QUICK)
+                .thenCompose(read ->
+                        Rounds.askAll(site, new DriverCalls.ConfirmView(link.at(), false, read.offset()), TIMEOUT));
+    }
+
+    private CompletableFuture<Done> insist(long deadlineNanos) {
+        return findUnfit().thenCompose(unfit -> {
+            if (unfit.isEmpty()) {
+                return completedFuture(Done.DONE);
+            }
+            if (deadlineNanos - site.loop.nanos() < 0) {
+                throw refusal(unfit);
+            }
+            return site.sleep(RECHECK).thenCompose(waited -> insist(deadlineNanos));
+        });
+    }
+
+    private CompletableFuture<Map<String, String>> findUnfit() {
         Map<PartitionId, Position> cuts = new HashMap<>();
         Map<String, String> unfit = new TreeMap<>();
-        return Rounds.askAll(site, new Steps.CutPartitions(link.at(), null, true, true), Site.QUICK.multipliedBy(2))
+        return Rounds.askAll(site, new Steps.CutPartitions(link.at(), null, true, true), TIMEOUT)
                 .exceptionally(failure -> {
                     throw new NoAnswer("the cuts could not be tried: " + Words.cause(failure));
                 })
-                .thenCompose(answers -> {
+                .thenApply(answers -> {
                     for (Steps.Cut answer : answers) {
                         cuts.putAll(answer.positions().byPartition());
                         unfit.putAll(answer.unfit());
                     }
                     shortfalls(cuts).forEach(unfit::putIfAbsent);
-                    if (unfit.isEmpty()) {
-                        return completedFuture(Done.DONE);
-                    }
-                    if (deadlineNanos - site.loop.nanos() < 0) {
-                        throw refusal(unfit);
-                    }
-                    return site.sleep(RECHECK).thenCompose(waited -> run());
+                    return unfit;
                 });
     }
 

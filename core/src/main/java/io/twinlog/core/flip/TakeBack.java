@@ -44,7 +44,8 @@ final class TakeBack {
     }
 
     private void watch() {
-        look().thenCompose(look -> look.due() && Hold.isUnderstood(job) ? Hold.begin(job) : completedFuture(link))
+        look().thenCompose(look ->
+                        look.due() && Hold.isUnderstood(job, look.witness()) ? Hold.begin(job) : completedFuture(link))
                 .whenComplete(
                         (next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(this::watch));
     }

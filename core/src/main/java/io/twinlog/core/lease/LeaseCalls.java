@@ -108,7 +108,7 @@ public interface LeaseCalls {
      * @param aloneAt the highest ticket under which a writer said that it grants its own leases
      * @param quietMs for at least this long it has granted nothing to the caller's peer; 0 from release 0.1.0
      * @param leftMs until the last lease that it gave that peer has run out; null before release 0.3.0
-     * @param grants how many it has given that peer
+     * @param grants how many it has given that peer; null before release 0.3.1
      * @param sealedFor the hold of the last {@link Seal} that it made; never set before release 0.3.1
      */
     record Standing(
@@ -118,7 +118,7 @@ public interface LeaseCalls {
             Ticket aloneAt,
             long quietMs,
             @Nullable Long leftMs,
-            long grants,
+            @Nullable Long grants,
             @Nullable UUID sealedFor) {
         public long left() {
             return LeaseRules.left(quietMs, leftMs);

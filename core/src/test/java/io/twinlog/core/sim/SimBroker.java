@@ -230,6 +230,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     }
 
     @Override
+    public long metadataOffset() {
+        return view.offset();
+    }
+
+    @Override
     public int protocolWith(Link link) {
         return world.protocol;
     }

@@ -54,6 +54,9 @@ final class SimCluster {
     long controllerDownUntil;
     long promotingSince;
 
+    /** Where the last final point is in the metadata log. */
+    long pointOffset;
+
     /** If set, what this cluster reaches under any witness's name. */
     SimWitness strayWitness;
 
@@ -110,6 +113,11 @@ final class SimCluster {
         deleted = new DeletedLinks();
         highestBand = backup.link() == null ? 0 : backup.link().state().localBand();
         image = new Image(image.offset() + 1, backup.links(), backup.attachments(), BROKER_IDS, backup.plainWriter());
+    }
+
+    void storePoint() {
+        pointOffset = image.offset() + 1;
+        publish(new Image(pointOffset, image.links(), image.attachments(), image.live(), image.plainWriter()));
     }
 
     /** As {@code twinlog open} does. */

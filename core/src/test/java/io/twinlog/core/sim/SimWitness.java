@@ -19,6 +19,10 @@ final class SimWitness {
     final String url;
     long downUntil;
     long slowMillis;
+
+    /** Whether it is of a release that knows no conditional seal. */
+    boolean earlier;
+
     private final World world;
     private final List<TellWitness> introductions = new ArrayList<>();
     private WitnessLedger ledger;
@@ -76,10 +80,15 @@ final class SimWitness {
             Standing now = ledger.tell(told);
             return ledger.tell(told.sealing(new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants())));
         }
+        if (earlier) {
+            Standing now = ledger.tell(told.sealing(null));
+            return new Standing(
+                    now.boot(), now.floor(), now.heard(), now.aloneAt(), now.quietMs(), now.leftMs(), null, null);
+        }
         Standing known = ledger.tell(told);
         if (world.weakened(Weakening.CUT_LINE_IS_SILENCE) && told.mirrors()) {
             return new Standing(
-                    known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L, 0, hold(told));
+                    known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L, 0L, hold(told));
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
@@ -91,7 +100,7 @@ final class SimWitness {
                         known.aloneAt(),
                         Long.MAX_VALUE,
                         null,
-                        0,
+                        0L,
                         hold(told))
                 : known;
     }

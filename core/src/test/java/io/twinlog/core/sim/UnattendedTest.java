@@ -113,6 +113,25 @@ class UnattendedTest extends Stories {
     }
 
     @Test
+    void aWitnessThatHasGoneBackToAnEarlierReleaseStopsNoFailover() {
+        setPolicy(Mode.ON, 10_000, 4000);
+        world.witnesses.get(World.FIRST_WITNESS).earlier = true;
+        world.faults.kill(world.east);
+        world.clock.runFor(6000);
+
+        assertThat(world.west.brokers).allMatch(SimBroker::acceptsWrites);
+    }
+
+    @Test
+    void aBrokerThatIsSlowToSeeTheFinalPointDoesNotFailTheRehearsal() {
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.west.brokers.get(2).view.link().state().term() > 0);
+        world.west.brokers.get(2).laggingUntil = world.clock.millis() + 5000;
+
+        runUntil(() -> world.west.link().phase() == Phase.WRITING);
+    }
+
+    @Test
     void aSwitchoverWithAnEndlessTimeoutEnds() {
         order(world.west, Kind.SWITCHOVER, Long.MAX_VALUE);
         runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
