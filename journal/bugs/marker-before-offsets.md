@@ -15,11 +15,11 @@ The coordinator had heard neither of the switchover nor of the offsets, so the m
 ## Fix
 
 As in [the refused work](../open-offsets.md), a standby asks its controller before it writes a marker that ends none of its own offsets.
-That work's test could not be used: its switchover ran out of time here, with a broker that reads no metadata.
+That work's test, and the script that showed the bug, both ran out of time: a switchover now tries its cuts on every live broker first. So the coordinator now falls deaf only at the handover.
 
 ## Test
 
-`cases/groups/frozen_coordinator_marker.py`.
+`GroupRacesIT.aCoordinatorThatMissedASwitchoverTakesNoMarkerBeforeItsOffsets`.
 
 ## Cost
 

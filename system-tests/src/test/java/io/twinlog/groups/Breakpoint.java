@@ -29,14 +29,20 @@ final class Breakpoint implements AutoCloseable {
         Objects.requireNonNull(arguments.get("pid"))
                 .setValue(Long.toString(sandbox.pid(node.name()).orElseThrow()));
         machine = connector.attach(arguments);
-        request = machine.eventRequestManager()
+        request = add(type, method);
+    }
+
+    /** Holds the threads that enter another method too. */
+    BreakpointRequest add(String type, String method) {
+        BreakpointRequest added = machine.eventRequestManager()
                 .createBreakpointRequest(machine.classesByName(type)
                         .get(0)
                         .methodsByName(method)
                         .get(0)
                         .location());
-        request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
-        request.enable();
+        added.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
+        added.enable();
+        return added;
     }
 
     /** Waits for a thread to arrive. It is held until {@link #close}. */

@@ -17,12 +17,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -313,6 +317,68 @@ class GroupRacesIT {
 
             assertThat(suffix.read()).hasSize(50);
         }
+    }
+
+    @Test
+    @Order(11)
+    void aCoordinatorThatMissedASwitchoverTakesNoMarkerBeforeItsOffsets() throws Exception {
+        boolean toWest = sandbox.twinlog(WEST, "status").path("role").asText().equals("standby");
+        String next = toWest ? WEST : EAST;
+        Clients standby = toWest ? west : east;
+        Node frozen = sandbox.cluster(next).brokers().get(2);
+        leaveOnlyTheCoordinatorTo(standby, frozen);
+        sandbox.awaitPromotable(next);
+        try (KafkaProducer<String, String> producer =
+                        Clients.following(sandbox).producer("transactional.id", "crossing");
+                KafkaConsumer<String, String> consumer = standby.consumer("group.id", "crossing")) {
+            producer.initTransactions();
+            try (Breakpoint deaf = new Breakpoint(sandbox, frozen, "io.twinlog.agent.groups.ShadowReader", "apply")) {
+
+                producer.beginTransaction();
+                producer.sendOffsetsToTransaction(Map.of(ORDERS, new OffsetAndMetadata(42)), consumer.groupMetadata());
+                CompletableFuture<?> switchover;
+                Node driver = sandbox.cluster(Sandbox.other(next)).brokers().get(0);
+                try (Breakpoint handover =
+                        new Breakpoint(sandbox, driver, "io.twinlog.core.flip.Transitions", "handOver")) {
+                    switchover = CompletableFuture.runAsync(() -> sandbox.twinlog(next, "switchover"));
+                    handover.await();
+                    deaf.add("io.twinlog.agent.broker.Broker", "beforeMetadata");
+                }
+                switchover.join();
+                producer.commitTransaction();
+                // Kafka sends the marker once it has answered.
+                Thread.sleep(2000);
+            }
+        }
+
+        standby.awaitOffset("crossing", ORDERS, 42);
+    }
+
+    private static void leaveOnlyTheCoordinatorTo(Clients cluster, Node broker) {
+        Set<String> topics = cluster.admin(admin ->
+                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
+        Map<TopicPartition, Optional<NewPartitionReassignment>> moves = new HashMap<>();
+        cluster.admin(admin -> admin.describeTopics(topics).allTopicNames())
+                .forEach((topic, described) -> described.partitions().forEach(partition -> {
+                    boolean its = topic.equals(OFFSETS.topic());
+                    List<Integer> replicas = Stream.concat(
+                                    partition.replicas().stream().map(node -> node.id()),
+                                    Stream.of(broker.id(), broker.id() - 1))
+                            .distinct()
+                            .sorted(Comparator.comparing(id -> its != (id == broker.id())))
+                            .toList();
+                    moves.put(
+                            new TopicPartition(topic, partition.partition()),
+                            Optional.of(new NewPartitionReassignment(replicas)));
+                }));
+        cluster.admin(admin -> admin.alterPartitionReassignments(moves).all());
+        soon().until(() ->
+                cluster
+                        .admin(admin ->
+                                admin.electLeaders(ElectionType.PREFERRED, null).partitions())
+                        .values()
+                        .stream()
+                        .allMatch(Optional::isEmpty));
     }
 
     /** West gets half of a transaction and 50 records after it. Returns the position of a reader of them all. */

@@ -24,10 +24,11 @@ public final class ShadowExtent {
      * Once whole, it stays so: later records only add to what was read.
      *
      * @param reachesPoint whether reading has reached the recovery point
+     * @param refilled whether it has reached the end of any new copy, of which a first part need not show a gap
      * @param settled whether the point covers every commit up to an offset
      */
-    public boolean isWhole(boolean reachesPoint, LongPredicate settled) {
-        whole = whole || (reachesPoint && (lastRemoved < 0 || settled.test(lastRemoved)));
+    public boolean isWhole(boolean reachesPoint, boolean refilled, LongPredicate settled) {
+        whole = whole || (reachesPoint && refilled && (lastRemoved < 0 || settled.test(lastRemoved)));
         return whole;
     }
 }

@@ -15,18 +15,18 @@ class ShadowExtentTest {
     void compactionBelowThePointTakesNothingAwayButTheCopyMustReachThePoint() {
         LongStream.of(3, 7, 8, 9, 10).forEach(extent::read);
 
-        assertThat(extent.isWhole(false, offset -> offset < 20)).isFalse();
-        assertThat(extent.isWhole(true, offset -> offset < 8)).isTrue();
-        assertThat(extent.isWhole(false, offset -> offset < 20)).isTrue();
+        assertThat(extent.isWhole(false, true, offset -> offset < 20)).isFalse();
+        assertThat(extent.isWhole(true, true, offset -> offset < 8)).isTrue();
+        assertThat(extent.isWhole(false, true, offset -> offset < 20)).isTrue();
     }
 
     @Test
     void aShadowCompactedPastThePointIsWholeOnlyOnceThePointHasPassedItsLastGap() {
         LongStream.of(0, 50, 90, 91).forEach(extent::read);
 
-        assertThat(extent.isWhole(true, offset -> offset < 8)).isFalse();
-        assertThat(extent.isWhole(true, offset -> offset < 89)).isFalse();
-        assertThat(extent.isWhole(true, offset -> offset < 90)).isTrue();
+        assertThat(extent.isWhole(true, true, offset -> offset < 8)).isFalse();
+        assertThat(extent.isWhole(true, true, offset -> offset < 89)).isFalse();
+        assertThat(extent.isWhole(true, true, offset -> offset < 90)).isTrue();
     }
 
     @Test
@@ -42,5 +42,14 @@ class ShadowExtentTest {
 
     private static Commit at(long offset) {
         return new Commit(new Position(offset, -1), "", 0, -1, Commit.NO_TOPIC_ID);
+    }
+
+    @Test
+    void partOfANewCopyIsNotWholeThoughItPassesThePointWithNoGapAboveIt() {
+        LongStream.of(0, 7, 8, 9).forEach(extent::read);
+
+        assertThat(extent.isWhole(true, false, offset -> offset < 8)).isFalse();
+        extent.read(90);
+        assertThat(extent.isWhole(true, true, offset -> offset < 8)).isFalse();
     }
 }
