@@ -8,7 +8,12 @@ from lib import QUIET, admin, main, missing, named, need, pair, read, say, until
 from polling import resume, stored
 from relays import Relay
 
-DISMISSED = {"told": ("consumer", "listener"), "untold": ("consumer",), "classic": ("classic",)}
+DISMISSED = {
+    "told": ("consumer", "listener"),
+    "untold": ("consumer",),
+    "classic": ("classic",),
+    "seeking": ("consumer", "listener", "seeks", "no-epoch"),
+}
 KEPT = {"kept-classic": ("classic",), "kept-consumer": ("consumer", "latest")}
 
 

@@ -19,7 +19,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * The plain at-least-once loop: poll, work, write the results, wait for them, commit. It copies a topic to the one named
  * after its group, ten records at a time. Each line on standard input lets it finish the work on one poll.
  *
- * <p>Arguments: servers, topic, group, a group.protocol or "assign", and any of "listener", "latest" and "no-epoch".
+ * <p>Arguments: servers, topic, group, a group.protocol or "assign", and any of "listener", "seeks", "latest" and "no-epoch".
  */
 public class Relay {
     public static void main(String[] args) throws Exception {
@@ -52,7 +52,11 @@ public class Relay {
             consumer.subscribe(List.of(input.topic()), new ConsumerRebalanceListener() {
                 public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
 
-                public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+                public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+                    if (options.contains("seeks") && !partitions.isEmpty()) {
+                        consumer.seekToBeginning(partitions);
+                    }
+                }
             });
         } else {
             consumer.subscribe(List.of(input.topic()));

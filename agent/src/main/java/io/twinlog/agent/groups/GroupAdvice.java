@@ -21,8 +21,11 @@ final class GroupAdvice {
 
     static final class Member {
         @Advice.OnMethodEnter
-        static void enter(@Advice.This GroupCoordinatorShard shard, @Advice.Argument(1) Object request) {
-            GroupHooks.member(shard, request);
+        static void enter(
+                @Advice.This GroupCoordinatorShard shard,
+                @Advice.Argument(0) AuthorizableRequestContext client,
+                @Advice.Argument(1) Object request) {
+            GroupHooks.member(shard, client, request);
         }
     }
 

@@ -18,6 +18,7 @@ import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -71,8 +72,16 @@ final class GroupGate {
         }
     }
 
-    void consumerMember(GroupCoordinatorShard coordinator, String name, String memberId, int memberEpoch) {
-        heartbeat(coordinator, name, memberId, memberEpoch, Group.GroupType.CONSUMER);
+    void consumerMember(
+            GroupCoordinatorShard coordinator, RequestContext client, ConsumerGroupHeartbeatRequestData request) {
+        heartbeat(coordinator, request.groupId(), request.memberId(), request.memberEpoch(), Group.GroupType.CONSUMER);
+        boolean holds = request.memberEpoch() > 0
+                && request.topicPartitions() != null
+                && !request.topicPartitions().isEmpty();
+        Shard shard = holds ? shard(coordinator, request.groupId()) : null;
+        if (shard != null) {
+            returns.tookPartitions(shard, client, request.groupId(), request.memberId());
+        }
     }
 
     void streamsMember(GroupCoordinatorShard coordinator, String name, String memberId, int memberEpoch) {
@@ -166,7 +175,7 @@ final class GroupGate {
         requireWriter(shard, admission);
         claim(shard, client, request.group(), admission);
         if (shard.cuts() != null) {
-            staleCommits.judge(shard, ((RequestContext) client).connectionId, request);
+            staleCommits.judge(shard, (RequestContext) client, request);
         }
     }
 

@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -25,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class GroupHooks {
     private GroupHooks() {}
 
-    public static void member(GroupCoordinatorShard shard, Object request) {
+    public static void member(GroupCoordinatorShard shard, AuthorizableRequestContext client, Object request) {
 
         if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
-            gate().consumerMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
+            gate().consumerMember(shard, (RequestContext) client, heartbeat);
         } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
             gate().streamsMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
         } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {

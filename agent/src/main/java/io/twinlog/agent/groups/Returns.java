@@ -1,12 +1,15 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.Start;
+import io.twinlog.core.link.EpochBands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
@@ -16,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the old writer's members on their way back. One may join again in the background, with its old ID, while its
- * application is still at work. So its commits count only once it has fetched its offsets here.
+ * application is still at work. So its commits count only once it has polled again: it shows that by
+ * fetching its offsets, or by taking its new partitions.
  */
 final class Returns {
     static final long WINDOW_MS = GroupMark.Failover.RECENT.toMillis();
@@ -59,8 +63,35 @@ final class Returns {
         }
     }
 
-    static boolean isDismissed(Shard shard, String group, String memberId) {
-        return !memberId.isEmpty() && shard.notes().get(Note.dismissed(group, memberId)) != null;
+    /** A member that seeks by itself never fetches its offsets. */
+    void tookPartitions(Shard shard, RequestContext client, String group, String memberId) {
+        Note note = Note.dismissed(group, memberId);
+        if (!takesPartitionsInBackground(client)
+                && Memberships.knows(shard.group(group), memberId)
+                && shard.notes().get(note) != null) {
+            next(shard, group, (later, records) -> later.notes().delete(note, records));
+        }
+    }
+
+    /** Whether a commit may be of work that its member was given before it was dismissed. */
+    static boolean mayBeOldWork(Shard shard, RequestContext client, CommitRequest request) {
+        GroupMark.Failover failover = shard.failover();
+        if (failover == null
+                || request.memberId().isEmpty()
+                || shard.notes().get(Note.dismissed(request.group(), request.memberId())) == null) {
+            return false;
+        }
+        // A new epoch is weaker proof, since a member can read on before it hears of its dismissal.
+        return !(takesPartitionsInBackground(client)
+                && request.byMember()
+                && request.entries().stream()
+                        .anyMatch(entry -> EpochBands.bandOf(entry.position().leaderEpoch()) >= failover.generation()));
+    }
+
+    /** Java does before 4.3, if it has no listener. */
+    private static boolean takesPartitionsInBackground(RequestContext client) {
+        return SequenceGaps.isJava(client)
+                && client.clientInformation.softwareVersion().matches("(3|4\\.[012])\\..*");
     }
 
     /** @param memberId null from a client that does not give it, which is then known by its client ID */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.requests.RequestContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,10 +47,11 @@ final class StaleCommits {
     }
 
     /** Throws to refuse the whole request. */
-    void judge(Shard shard, String connection, CommitRequest request) {
-        if (Returns.isDismissed(shard, request.group(), request.memberId())) {
+    void judge(Shard shard, RequestContext client, CommitRequest request) {
+        String connection = client.connectionId;
+        if (Returns.mayBeOldWork(shard, client, request)) {
             LOG.info(
-                    "Refused group {} a commit of member {}, which has not fetched its offsets since a failover",
+                    "Refused group {} a commit of member {}, which has not polled since a failover dismissed it",
                     request.group(),
                     request.memberId());
             throw stale();
