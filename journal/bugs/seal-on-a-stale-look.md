@@ -1,6 +1,6 @@
 # A take-back or an automatic failover stopped a writer that had a lease
 
-IDs: flips-5, K48, bflips-1
+IDs: flips-5, K48, bflips-1, bflips-2, bflips-3
 State: fixed
 Found by: a model testing flips and the one writer
 
@@ -26,6 +26,12 @@ restarted witness while it holds.
 The first fix went by the witness's version as it was once heard. When a witness went back to 0.3.0, the standby held and let go nine times a second and never failed over.
 The witness's own answer now shows whether it can seal.
 
+A seal had no deadline at first. A witness that froze with one unread, and woke after the standby had let go, deposed a healthy writer. A seal now expires after 3 s on the
+witness's clock, and the standby holds that long.
+
+No handover is taken back by itself while any node runs 0.3.0, since that release cannot hold. Sealing without the hold can lose records, so the pause stays. `status` at first
+told the operator to wait; it now shows `no-writer` and advises the failover, which needs no vouching.
+
 ## Test
 
 `UnattendedTest` wakes the writer at each moment around the decision. The simulation's `UNORDERED_SEAL_STOPS_NO_WRITER` fails if the standby grants
@@ -35,4 +41,5 @@ while it holds, or if the witness seals anyway. The script that first showed the
 
 A switchover's pause grows by a round trip to a grantor, and an automatic failover by two and a commit. A new writer that had any lease is no longer
 taken back without an operator, nor is any while a node runs 0.3.0. If the witness seals and both its answers are lost, the standby lets go, and a
-writer that has just returned is deposed with nobody promoted. That loses nothing and shows as `stalemate`.
+writer that has just returned is deposed with nobody promoted. An automatic failover then goes on when the
+witness answers. After a take-back it shows as `stalemate`, and nothing is lost.

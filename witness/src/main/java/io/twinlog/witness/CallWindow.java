@@ -1,5 +1,6 @@
 package io.twinlog.witness;
 
+import io.twinlog.core.lease.LeaseRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,12 +23,16 @@ final class CallWindow {
 
     private static final int MOST = 32;
 
+    /** A witness that answered this fast is not behind. Until a lease later, silence more likely means dead connections. */
+    private static final Duration PROMPT = Duration.ofMillis(500);
+
     private record Waiting<T>(
             CompletableFuture<T> answer, Duration timeout, Function<Duration, CompletableFuture<T>> send) {}
 
     private final Deque<Waiting<?>> queue = new ArrayDeque<>();
     private int size = 1;
     private int underWay;
+    private long trustedUntilNanos = System.nanoTime();
 
     /** @param send is given the request's own time limit */
     <T> CompletableFuture<T> call(Duration timeout, Function<Duration, CompletableFuture<T>> send) {
@@ -45,19 +50,24 @@ final class CallWindow {
         boolean unanswered;
         synchronized (this) {
             queue.removeIf(waiting -> waiting.answer().isDone());
-            for (; underWay < size && !queue.isEmpty(); underWay++) {
+            int allowed = trustedUntilNanos - System.nanoTime() > 0 ? MOST : size;
+            for (; underWay < allowed && !queue.isEmpty(); underWay++) {
                 due.add(queue.remove());
             }
-            unanswered = size == 1;
+            unanswered = allowed == 1;
         }
         due.forEach(waiting -> send(waiting, unanswered));
     }
 
     private <T> void send(Waiting<T> waiting, boolean unanswered) {
+        long sentNanos = System.nanoTime();
         Duration limit = unanswered && waiting.timeout().compareTo(PATIENCE) < 0 ? PATIENCE : waiting.timeout();
         CompletableFuture.completedFuture(limit).thenCompose(waiting.send()).whenComplete((value, failure) -> {
             synchronized (this) {
                 underWay--;
+                if (failure == null && System.nanoTime() - sentNanos < PROMPT.toNanos()) {
+                    trustedUntilNanos = System.nanoTime() + LeaseRules.LEASE.toNanos();
+                }
                 size = failure != null
                         ? 1
                         : Math.max(LEAST_WHILE_ANSWERED, Math.min(MOST, queue.isEmpty() ? size : size + 1));

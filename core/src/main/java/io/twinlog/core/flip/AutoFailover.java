@@ -145,6 +145,11 @@ final class AutoFailover {
     }
 
     private Optional<String> objection(Sight sight) {
+        Link writer = job.contacts.livePeer();
+        // A seal whose answer was lost has deposed the writer, and only this failover can follow.
+        if (writer != null && !writer.state().inOffice() && !job.contacts.hasSealed(link, sight.witness())) {
+            return Optional.of("the other cluster answers, and is not the writer");
+        }
         return objection(sight.lossMs()).or(() -> failover.objection(sight.witness()));
     }
 
@@ -155,10 +160,7 @@ final class AutoFailover {
     private Optional<String> objection(@Nullable Long lossMs) {
         long maxLossMs = Objects.requireNonNullElse(policy.maxLossMs(), 0L);
         List<String> leaderless = job.site.cluster.leaderless();
-        Link writer = job.contacts.livePeer();
-        if (writer != null && !writer.state().inOffice()) {
-            return Optional.of("the other cluster answers, and is not the writer");
-        }
+
         if (link.spec().paused()) {
             return Optional.of("the link is paused");
         }

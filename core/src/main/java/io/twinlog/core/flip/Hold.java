@@ -7,6 +7,7 @@ import io.twinlog.core.lease.LeaseCalls.Seal;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 final class Hold {
     /** @param due whether all that both grantors have said calls for the failover */
     record Look(Standing witness, boolean due) {}
+
+    /** For how long after its look a seal counts. */
+    private static final Duration VALIDITY = Duration.ofSeconds(3);
 
     private final Job job;
     private final Link link;
@@ -55,7 +59,12 @@ final class Hold {
         if (!look.due() || grants == null) {
             return completedFuture(look.witness());
         }
-        Seal seal = new Seal(id, look.witness().boot(), grants);
-        return job.contacts.sealWitness(link, seal).exceptionallyCompose(lost -> job.contacts.sealWitness(link, seal));
+        Seal seal = new Seal(id, look.witness().boot(), grants, look.witness().quietMs() + VALIDITY.toMillis());
+        // Without an answer, the standby holds until the request can no longer count, whatever the clocks' rates.
+        CompletableFuture<?> expired = job.sleep(VALIDITY.plus(VALIDITY.dividedBy(20)));
+        return job.contacts
+                .sealWitness(link, seal)
+                .exceptionallyCompose(lost -> job.contacts.sealWitness(link, seal))
+                .exceptionallyCompose(lost -> expired.thenApply(over -> look.witness()));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.NoAnswer;
@@ -16,7 +17,9 @@ import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,11 +37,13 @@ final class Rehearsal {
     private final Site site;
     private final Link link;
     private final Positions point;
+    private final Stragglers stragglers;
 
     Rehearsal(Site site, Link link, Positions point) {
         this.site = site;
         this.link = link;
         this.point = point;
+        stragglers = new Stragglers(site);
     }
 
     static boolean refused(Throwable failure) {
@@ -51,43 +56,55 @@ final class Rehearsal {
         return findUnfit()
                 .thenCompose(unfit -> unfit.isEmpty()
                         ? completedFuture(Done.DONE)
-                        : awaitPoint().thenCompose(seen -> insist(site.loop.nanos() + PATIENCE.toNanos())));
+                        : awaitPoint().thenCompose(seen -> insist(site.loop.nanos() + PATIENCE.toNanos(), seen)));
     }
 
-    /** A broker whose metadata lags goes by an earlier point. */
-    private CompletableFuture<?> awaitPoint() {
+    /** A broker whose metadata lags goes by an earlier point. Ends with whether all have this one. */
+    private CompletableFuture<Boolean> awaitPoint() {
         return site.call(Address.CONTROLLER, new Store.ReadLinks(), Site.QUICK)
-                .thenCompose(read ->
-                        Rounds.askAll(site, new DriverCalls.ConfirmView(link.at(), false, read.offset()), TIMEOUT));
+                .thenCompose(read -> askAll(new DriverCalls.ConfirmView(link.at(), false, read.offset())))
+                .thenApply(answers -> !answers.contains(Optional.empty()));
     }
 
-    private CompletableFuture<Done> insist(long deadlineNanos) {
+    private CompletableFuture<Done> insist(long deadlineNanos, boolean allHavePoint) {
         return findUnfit().thenCompose(unfit -> {
             if (unfit.isEmpty()) {
                 return completedFuture(Done.DONE);
             }
             if (deadlineNanos - site.loop.nanos() < 0) {
-                throw refusal(unfit);
+                throw allHavePoint
+                        ? refusal(unfit)
+                        : new NoAnswer("a broker of the standby has yet to see the final point");
             }
-            return site.sleep(RECHECK).thenCompose(waited -> insist(deadlineNanos));
+            return site.sleep(RECHECK).thenCompose(waited -> insist(deadlineNanos, allHavePoint));
         });
     }
 
+    /** A silent broker matters only if it leads a partition, and Kafka then moves that. */
     private CompletableFuture<Map<String, String>> findUnfit() {
-        Map<PartitionId, Position> cuts = new HashMap<>();
-        Map<String, String> unfit = new TreeMap<>();
-        return Rounds.askAll(site, new Steps.CutPartitions(link.at(), null, true, true), TIMEOUT)
-                .exceptionally(failure -> {
-                    throw new NoAnswer("the cuts could not be tried: " + Words.cause(failure));
-                })
-                .thenApply(answers -> {
-                    for (Steps.Cut answer : answers) {
-                        cuts.putAll(answer.positions().byPartition());
-                        unfit.putAll(answer.unfit());
-                    }
-                    shortfalls(cuts).forEach(unfit::putIfAbsent);
-                    return unfit;
-                });
+        return askAll(new Steps.CutPartitions(link.at(), null, true, true)).thenApply(answers -> {
+            Map<PartitionId, Position> cuts = new HashMap<>();
+            Map<String, String> unfit = new TreeMap<>();
+            answers.stream().flatMap(Optional::stream).forEach(answer -> {
+                cuts.putAll(answer.positions().byPartition());
+                unfit.putAll(answer.unfit());
+            });
+            Map<String, String> shortfalls = shortfalls(cuts);
+            if (!shortfalls.isEmpty() && answers.contains(Optional.empty())) {
+                throw new NoAnswer("a broker of the standby has not tried its cuts");
+            }
+            shortfalls.forEach(unfit::putIfAbsent);
+            return unfit;
+        });
+    }
+
+    private <R> CompletableFuture<List<Optional<R>>> askAll(Call<R> call) {
+        return Futures.all(site.cluster.liveBrokers().stream()
+                .sorted()
+                .map(id -> stragglers
+                        .unlessSilent(id, site.call(new Address.Broker(id), call, TIMEOUT))
+                        .handle((answer, failure) -> Optional.ofNullable(answer)))
+                .toList());
     }
 
     private Map<String, String> shortfalls(Map<PartitionId, Position> cuts) {

@@ -97,8 +97,12 @@ public interface LeaseCalls {
         }
     }
 
-    /** A seal that the witness makes only if its boot and its count of grants are still those of a {@link Standing}. */
-    record Seal(UUID hold, UUID boot, long grants) {}
+    /**
+     * A seal that the witness makes only if its boot and its count of grants are still those of a {@link Standing}.
+     *
+     * @param untilQuietMs its deadline, on the witness's clock: a later request may be from a hold that has ended
+     */
+    record Seal(UUID hold, UUID boot, long grants, long untilQuietMs) {}
 
     /**
      * All that the witness knows of a link.

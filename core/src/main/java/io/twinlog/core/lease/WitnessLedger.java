@@ -112,6 +112,7 @@ public final class WitnessLedger {
         if (seal != null
                 && seal.boot().equals(seat.boot)
                 && seal.grants() == last.count()
+                && last.quietMs(now) <= seal.untilQuietMs()
                 && next.atLeast(seat.floor)) {
             seat.floor = next;
             seat.sealedFor = seal.hold();

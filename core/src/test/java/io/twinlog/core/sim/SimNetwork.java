@@ -100,7 +100,9 @@ final class SimNetwork {
         if (to instanceof Address.Witness address) {
             SimWitness witness = own.strayWitness != null ? own.strayWitness : world.witnesses.get(address.url());
             between(own.id, witness.url, () -> {
-                if (witness.answers()) {
+                if (witness.freezesAt(call)) {
+                    world.clock.after(witness.downUntil - world.clock.millis(), () -> witness.serve(call));
+                } else if (witness.answers()) {
                     Object result = witness.serve(call);
                     Runnable answer = () -> between(witness.url, own.id, () -> reply.accept(result, null));
                     if (witness.slowMillis > 0) {

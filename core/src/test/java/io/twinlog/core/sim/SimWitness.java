@@ -19,6 +19,7 @@ final class SimWitness {
     final String url;
     long downUntil;
     long slowMillis;
+    long freezesAtSealMillis;
 
     /** Whether it is of a release that knows no conditional seal. */
     boolean earlier;
@@ -43,6 +44,16 @@ final class SimWitness {
             TellWitness old = introductions.get(world.random.nextInt(introductions.size()));
             world.clock.after(downMillis, () -> serve(old));
         }
+    }
+
+    /** If so, it reads the call when it wakes. */
+    boolean freezesAt(Call<?> call) {
+        boolean freezes = freezesAtSealMillis > 0 && call instanceof TellWitness told && told.seal() != null;
+        if (freezes) {
+            downUntil = world.clock.millis() + freezesAtSealMillis;
+            freezesAtSealMillis = 0;
+        }
+        return freezes;
     }
 
     boolean answers() {
@@ -78,7 +89,8 @@ final class SimWitness {
         }
         if (world.weakened(Weakening.WITNESS_SEALS_ANYWAY) && told.seal() != null) {
             Standing now = ledger.tell(told);
-            return ledger.tell(told.sealing(new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants())));
+            return ledger.tell(
+                    told.sealing(new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants(), Long.MAX_VALUE)));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));

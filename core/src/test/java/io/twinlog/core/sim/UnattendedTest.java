@@ -132,6 +132,46 @@ class UnattendedTest extends Stories {
     }
 
     @Test
+    void aSealThatArrivesAfterItsHoldDeposesNoWriter() {
+        setPolicy(Mode.ON, 10_000, 4000);
+        world.witnesses.get(World.FIRST_WITNESS).freezesAtSealMillis = 20_000;
+        world.faults.kill(world.east);
+        runUntil(() -> world.west.link().state().hold() != null);
+        runUntil(() -> world.west.link().state().hold() == null);
+        world.faults.revive(world.east);
+        world.clock.runFor(30_000);
+
+        assertThat(world.east.brokers).allMatch(SimBroker::acceptsWrites);
+    }
+
+    @Test
+    void aSealWhoseAnswerIsLostStillLeadsToAFailover() {
+        setPolicy(Mode.ON, 60_000, 4000);
+        SimWitness witness = world.witnesses.get(World.FIRST_WITNESS);
+        witness.freezesAtSealMillis = 1;
+        world.faults.kill(world.east);
+        runUntil(() -> witness.freezesAtSealMillis == 0);
+        world.network.cut(World.FIRST_WITNESS, "west", 15_000);
+        runUntil(() -> world.west.link().state().hold() == null);
+        world.faults.revive(world.east);
+        runUntil(() -> world.east.link().phase() == Phase.DEPOSED);
+
+        runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+    }
+
+    @Test
+    void aFrozenBrokerOfTheStandbyThatLeadsNothingStopsNoSwitchover() {
+        world.steps.idleBroker = 2;
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.east.link().phase() == Phase.FENCED);
+        world.west.unnoticed = true;
+        world.west.brokers.get(2).pausedUntil = world.clock.millis() + 60_000;
+        world.clock.runFor(6000);
+
+        assertThat(world.west.brokers.get(0).acceptsWrites()).isTrue();
+    }
+
+    @Test
     void aSwitchoverWithAnEndlessTimeoutEnds() {
         order(world.west, Kind.SWITCHOVER, Long.MAX_VALUE);
         runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
