@@ -16,7 +16,7 @@ def check():
         p.settle()
         write(p.west, "again", ["only on west"])
         p.command("link pause", p.east)
-        p.command("link alter", p.east, "--topics", "orders", "--topics", "again")
+        p.command("link alter", p.east, "--topics", "orders", "--topics", "again", "--discard-differences")
         until(lambda: p.command("status", p.west)["phase"] == "REJOINING", "the standby has heard of the change")
         p.act("kill", "east")
         done = attempt("failover", "--bootstrap-server", p.west, "--vouch-peer-dead")
