@@ -34,9 +34,12 @@ class Payer(Wire):
     def finish(self, commit):
         return (self.end if self.version == 1 else self.end_version_2)(commit)
 
-    def pay(self):
+    def begin(self):
         need(self.add(self.topic, self.partition) == 0, f"{self.name} cannot begin")
         until(lambda: self.produce(self.topic, 0, self.partition) == 0, f"the record of {self.name}")
+
+    def pay(self):
+        self.begin()
         need(self.finish(True) == 0, f"{self.name} cannot commit")
         return self
 

@@ -49,6 +49,8 @@ final class Components {
 
         // Groups.
         all.add(new io.twinlog.agent.groups.Groups(broker));
+        all.add(new io.twinlog.agent.groups.StaleDeletions(broker));
+        all.add(new io.twinlog.agent.groups.ConnectLeaders(broker));
 
         // Topic sync, upgrades and status.
         all.add(new io.twinlog.agent.mirror.Renames(broker));

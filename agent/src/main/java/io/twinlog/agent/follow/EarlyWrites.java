@@ -1,6 +1,9 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Recent;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,11 +11,23 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
 
 /**
- * Knows the writes that reached this broker before a failover opened their link. The old writer still had its lease, so a
+ * Knows the writes that may have been sent before a failover opened their link. The old writer still had its lease, so a
  * client that gave up waiting here may have had the same records acknowledged there, and they are then reported as lost.
+ * The network can hold a write for long, but its connection was greeted before it was sent.
  */
 final class EarlyWrites {
+    private static final int MAX_CONNECTIONS = 200_000;
+    private static final int NONE = -1;
+
+    /** For the writes that waited here on a connection without a greeting. */
     private final Map<UUID, Long> lastArrivalNanos = new ConcurrentHashMap<>();
+
+    /** By connection, the generation that this cluster wrote at its greeting. */
+    private final Recent<String, Integer> greetedIn = new Recent<>(MAX_CONNECTIONS);
+
+    void greeted(Request request, Link link) {
+        greetedIn.put(request.context().connectionId, link.phase().writerSide() ? link.generation() : NONE);
+    }
 
     /** For each request that is looked at during a failover. */
     void note(Request request, Link link) {
@@ -20,12 +35,20 @@ final class EarlyWrites {
     }
 
     /** A transaction of that time can never commit, and a write that wants no answer is never sent twice. */
-    boolean mayBeAbandoned(Request request, Link link) {
+    boolean mayBeAbandoned(Request request, Link link, LinkView view) {
+        if (!(request.body() instanceof ProduceRequest produce)
+                || produce.transactionalId() != null
+                || produce.acks() == 0) {
+            return false;
+        }
         Long last = lastArrivalNanos.get(link.spec().id());
-        return last != null
-                && request.startTimeNanos() <= last
-                && request.body() instanceof ProduceRequest produce
-                && produce.transactionalId() == null
-                && produce.acks() != 0;
+        if (last != null && request.startTimeNanos() <= last) {
+            return true;
+        }
+        if (view.cuts(link).filter(Cuts::lossy).isEmpty()) {
+            return false;
+        }
+        Integer generation = greetedIn.get(request.context().connectionId);
+        return generation != null && generation != link.generation();
     }
 }

@@ -68,6 +68,7 @@ public final class Handover implements Component {
         new StalledOffsets(broker).register();
         broker.provide(Owners.class, new Owners(broker));
         broker.health().register(this::report);
+        SharedIds.serve(broker);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
             Order order = link.state().order();
@@ -86,6 +87,7 @@ public final class Handover implements Component {
                         // Settled later, the other link's older shadow would overwrite what this rejoin sets aside.
                         requireSettled(shard.index, other -> true);
                         retirement.retire(shard);
+                        RetiredLogs.note(broker, retirement.link, shard);
                     },
                     retirement::overwritten);
         });
@@ -102,7 +104,7 @@ public final class Handover implements Component {
     }
 
     /** Whether producers from before a flip may turn up here. They outlast the link. */
-    static boolean hasFlipped(LinkView view) {
+    public static boolean hasFlipped(LinkView view) {
         return view.links().stream().anyMatch(link -> wasPromoted(view, link))
                 || view.attachment(Promoted.OWNER, Promoted.KEY, Promoted.class).isPresent();
     }
@@ -174,9 +176,15 @@ public final class Handover implements Component {
     }
 
     private void storeNote(Link link, int partition) {
-        String note = Json.write(
+        store(
+                broker,
+                link,
+                Settled.Note.key(partition),
                 new Settled.Note(link.generation(), Shard.partitions(broker).size()));
-        var commit = new Store.CommitLink(link.at(), link, Map.of(Settled.Note.key(partition), note));
+    }
+
+    static void store(Broker broker, Link link, String key, Object note) {
+        var commit = new Store.CommitLink(link.at(), link, Map.of(key, Json.write(note)));
         if (!broker.network().await(Address.CONTROLLER, commit, STORE_TIMEOUT).applied()) {
             throw new NoAnswer("link " + link.name() + " has moved on");
         }
@@ -202,9 +210,35 @@ public final class Handover implements Component {
                             .filter(cuts -> !cuts.lossy())
                             .isPresent());
         }
-        synchronized (turns.computeIfAbsent(shard.index, index -> new Object())) {
+        synchronized (turn(shard.index)) {
+            if (link.phase() == Phase.PROMOTING || Settled.isOwed(broker, link, shard.index)) {
+                retireAgainIfLost(link, shard.index);
+            }
             new Settlement(broker, link, shard, terms, of -> shadow(of, shard.index)).run();
         }
+    }
+
+    private Object turn(int partition) {
+        return turns.computeIfAbsent(partition, index -> new Object());
+    }
+
+    /** Fails until this broker sees the new note, so that nothing is retired after it has been settled. */
+    private void retireAgainIfLost(Link link, int partition) {
+        synchronized (turn(partition)) {
+            if (link.equals(broker.view().link(link.name())) && RetiredLogs.isLost(broker, link, partition)) {
+                Shard shard = Shard.loaded(broker, partition);
+                new Retirement(broker, link).retire(shard);
+                RetiredLogs.note(broker, link, shard);
+                throw new NoAnswer("transaction coordinator " + partition + " had lost the end of its log");
+            }
+        }
+    }
+
+    /** Whether a coordinator that missed a promotion has entries from before it that only look as if they were in use. */
+    boolean holdsEveryEntry(int partition) {
+        return broker.links().stream()
+                .anyMatch(
+                        link -> Settled.isOwed(broker, link, partition) && RetiredLogs.isLost(broker, link, partition));
     }
 
     /** Starts work for a generation and a coordinator's epoch, unless it is under way or has succeeded. */
@@ -296,6 +330,9 @@ public final class Handover implements Component {
                         .filter(partition -> holdsEveryMark(link, partition))
                         .forEach(partition -> isSettled(link, partition)));
         for (Link link : standby) {
+            if (link.phase().mirrors()) {
+                led.forEach(partition -> obstacle(() -> retireAgainIfLost(link, partition), System.nanoTime()));
+            }
             // One shadow partition without a leader must not keep the others from being read.
             led.forEach(partition -> obstacle(shadow(link, partition)::catchUp, System.nanoTime()));
         }

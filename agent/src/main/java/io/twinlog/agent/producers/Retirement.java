@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * records are truncated or get the new writer's markers, and the group coordinators abort their offsets.
  */
 final class Retirement {
+    final Link link;
     private final Broker broker;
-    private final Link link;
     private final Set<String> overwritten = ConcurrentHashMap.newKeySet();
 
     /** By partition, the coordinator epoch in which Kafka may still be at work on an entry that was overwritten. */

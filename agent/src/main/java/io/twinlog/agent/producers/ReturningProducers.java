@@ -59,6 +59,9 @@ final class ReturningProducers {
     /** Those that have aborted, with the links' generations at the time. After another flip they must abort again. */
     private final Recent<Identity, List<Integer>> aborted = new Recent<>(MAX_REMEMBERED);
 
+    /** Those whose commit was refused, until they abort. */
+    private final Recent<Identity, Boolean> refused = new Recent<>(MAX_REMEMBERED);
+
     /** By transactional ID, the producer ID that was given back. The lost records may hold later epochs of it. */
     private final Recent<String, Long> restored = new Recent<>(MAX_REMEMBERED);
 
@@ -100,6 +103,10 @@ final class ReturningProducers {
         if (entry != null && entry.bumped()) {
             EpochBumps.recall(found.get().transactionMetadata());
         }
+        int partition = Shard.coordinator(broker).partitionFor(asked.id());
+        if (handover.holdsEveryEntry(partition) && isAuthorized(request, asked)) {
+            return fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        }
         if (entry != null && entry.id().mark() == null) {
             if (isRestored(entry)) {
                 return receiveAfterRestoration(request, asked, entry);
@@ -107,7 +114,6 @@ final class ReturningProducers {
             return entry.id().producerId() != asked.producerId() && receiveAfterRenewal(request, asked, entry);
         }
         boolean newInstance = asked.producerId() < 0;
-        int partition = Shard.coordinator(broker).partitionFor(asked.id());
         boolean firstUse = newInstance && entry == null;
         if ((firstUse && promoted().stream().noneMatch(link -> handover.mayHoldOpenTransactions(link, partition)))
                 || !isAuthorized(request, asked)) {
@@ -139,7 +145,8 @@ final class ReturningProducers {
             return awaitsSettling(name, null);
         }
         TransactionMetadata kafkas = found.get().transactionMetadata();
-        return Marking.decode(kafkas.txnStartTimestamp()) != null && awaitsSettling(name, Entry.of(kafkas));
+        return handover.holdsEveryEntry(Shard.coordinator(broker).partitionFor(name))
+                || (Marking.decode(kafkas.txnStartTimestamp()) != null && awaitsSettling(name, Entry.of(kafkas)));
     }
 
     private boolean awaitsSettling(String name, @Nullable Entry entry) {
@@ -218,8 +225,9 @@ final class ReturningProducers {
         }
         boolean givesIdentity = request.header().apiVersion() >= END_GIVES_IDENTITY;
         if (end.committed()) {
-            return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : AbortableErrors.lostIdentity(request));
+            return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : refuseCommit(request, asked));
         }
+        refused.remove(Identity.of(asked));
         if (givesIdentity) {
             // Only a producer's start carries its timeout, and a shorter one than it asked for would end it.
             int timeoutMs = entry == null ? Integer.MAX_VALUE : entry.timeoutMs();
@@ -227,6 +235,17 @@ final class ReturningProducers {
         }
         aborted.put(Identity.of(asked), generations());
         return give(request, -1, (short) -1);
+    }
+
+    /**
+     * Flink repeats a commit at each restart and never aborts it. It gives up on "fenced", and on the error of other
+     * libraries, but would restart for ever on that of Java before 4.0.
+     */
+    private Errors refuseCommit(Request request, TransactionRequest asked) {
+        Errors error = AbortableErrors.lostIdentity(request);
+        return error == Errors.INVALID_PRODUCER_ID_MAPPING && refused.put(Identity.of(asked), true) != null
+                ? AbortableErrors.fenced(request)
+                : error;
     }
 
     /**

@@ -140,6 +140,9 @@ final class LinkSetup {
             throw new Refusal("These producers on the standby use producer IDs that the writer may have issued too: "
                     + Names.some(sharing) + "; restart them, which now gives them new IDs, and repeat the command.");
         }
+        if (!call.writer() && !paired) {
+            producers.fenceIdle();
+        }
         createCoordinatorLogs();
         return Done.DONE;
     }

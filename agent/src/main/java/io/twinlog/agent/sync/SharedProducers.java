@@ -4,7 +4,11 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.fence.Acknowledgements;
+import io.twinlog.agent.producers.SharedIds;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -20,6 +25,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -58,6 +64,36 @@ final class SharedProducers {
                 .flatMap(answer -> answer.names().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Blocks until no transactional producer of this cluster can use a shared ID again. */
+    void fenceIdle() {
+        TopicImage log = broker.view().image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME);
+        if (log == null) {
+            return;
+        }
+        List<SharedIds.Fenced> answers;
+        try {
+            answers = metadata.askEveryBroker(new SharedIds.FenceSharedIds());
+        } catch (Unsupported e) {
+            // A link is made as before while a broker runs an earlier release.
+            return;
+        }
+        List<String> unfinished =
+                answers.stream().flatMap(answer -> answer.unfinished().stream()).toList();
+        if (!unfinished.isEmpty()) {
+            throw new Refusal("These transactional IDs on the standby have a transaction open under a producer ID that"
+                    + " the writer may have issued too: " + Names.some(unfinished)
+                    + "; restart their producers or let the transactions time out, and repeat the command.");
+        }
+        if (answers.stream()
+                        .flatMap(answer -> answer.done().stream())
+                        .distinct()
+                        .count()
+                < log.partitions().size()) {
+            throw new Refusal("A partition of the standby's " + Topic.TRANSACTION_STATE_TOPIC_NAME
+                    + " has no leader; start the brokers that hold it, and repeat the command.");
+        }
     }
 
     private Producers list(ListSharedProducers call) {

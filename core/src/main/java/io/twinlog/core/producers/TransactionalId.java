@@ -125,6 +125,11 @@ public record TransactionalId(
         return carried(false, false).withoutOutcome();
     }
 
+    /** This idle entry, closed to every producer that holds its ID. The next instance gets a new one. */
+    public TransactionalId fenced() {
+        return closed(new Interruption(CLOSED_EPOCH, false, false));
+    }
+
     private TransactionalId withoutOutcome() {
         Interruption known = Objects.requireNonNull(interruption());
         return closed(new Interruption(known.liveFrom(), false, known.anyProducer()));
