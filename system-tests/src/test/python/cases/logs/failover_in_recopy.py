@@ -3,6 +3,7 @@ The failover must open the earlier copy, with all that had crossed.
 """
 
 import os
+import time
 
 from lib import main, need, pair, read, until, write
 from logs import extent, named_in, trim
@@ -24,7 +25,10 @@ def check():
         if os.path.exists(checkpoint):
             os.remove(checkpoint)
         p.act("start", "east/101")
-        until(lambda: named_in(p, p.west, "recopy") == {"t"}, "the copy is made again")
+        end = time.monotonic() + 60
+        while named_in(p, p.west, "recopy") != {"t"}:
+            need(time.monotonic() < end, f"the writer holds {extent(p.east, 't')}, and the copy is not made again")
+            time.sleep(0.3)
         until(lambda: extent(p.west, "t")[0] == 0, "the copy is emptied")
         p.act("kill", "east")
         need(extent(p.west, "t")[1] < 400, "inconclusive: the new copy was whole already")

@@ -9,6 +9,7 @@ import java.util.function.BiFunction;
 /** Runs seeds of {@link SimSchedule} on one thread, and shrinks those that fail. */
 final class LogSimulation implements AutoCloseable {
     private final BiFunction<Long, BitSet, List<String>> schedule;
+    private final BiFunction<Long, List<String>, List<String>> scene;
 
     @SuppressWarnings("unchecked")
     LogSimulation(SimWeakening weakening) throws ReflectiveOperationException {
@@ -16,11 +17,19 @@ final class LogSimulation implements AutoCloseable {
         Thread.currentThread().setContextClassLoader(loader);
         schedule = (BiFunction<Long, BitSet, List<String>>)
                 loader.loadClass(SimSchedule.class.getName()).getConstructor().newInstance();
+        scene = (BiFunction<Long, List<String>, List<String>>) loader.loadClass(SimScene.class.getName())
+                .getConstructor(schedule.getClass())
+                .newInstance(schedule);
     }
 
     /** The broken promise's name, a colon and what was seen. */
     Optional<String> run(long seed) {
         return schedule.apply(seed, new BitSet()).stream().findFirst();
+    }
+
+    /** The same for the steps of a scene, separated by spaces. */
+    Optional<String> run(long seed, String steps) {
+        return scene.apply(seed, List.of(steps.split(" "))).stream().findFirst();
     }
 
     /** The story of the fewest steps that still break the same promise. */

@@ -10,15 +10,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The real mirroring code over real logs, under seeded faults. docs/simulation.md has the options. */
 class LogSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
     private static final long SEEDS = Long.getLong("simulation.seeds", 1000);
+    private static final long SCENE_SEEDS = 20;
     private static final int THREADS = Integer.getInteger("simulation.threads", 4);
     private static final String WEAKENINGS = System.getProperty(
             "simulation.weaken",
@@ -30,6 +33,36 @@ class LogSimulationTest {
     @Test
     void everyPromiseHolds() throws Exception {
         assertThat(search(SimWeakening.NONE)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DELETED_TRANSACTION_STAYS_OPEN, open-transactions-end, DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER",
+        "POINT_OUTLIVES_A_RESTORE, point-moves, BURST ROUND ROUND BACK_UP ELECT ELECT ELECT ELECT ELECT ELECT BURST ROUND ROUND ROUND ROUND RESTORE"
+    })
+    void aSceneHoldsOnlyWithItsFix(SimWeakening weakening, String promise, String steps) throws Exception {
+        assertThat(failures(SimWeakening.NONE, steps)).isEmpty();
+        assertThat(failures(weakening, steps)).isNotEmpty().allMatch(failure -> failure.startsWith(promise));
+    }
+
+    private static List<String> failures(SimWeakening weakening, String steps) throws Exception {
+        try (LogSimulation simulation = new LogSimulation(weakening)) {
+            return LongStream.range(0, SCENE_SEEDS)
+                    .mapToObj(seed -> simulation.run(seed, steps))
+                    .flatMap(Optional::stream)
+                    .toList();
+        }
+    }
+
+    /**
+     * Expected to fail. A standby's leader dies with a tail that its followers lack, and the writer then loses those records.
+     * No copy that is compared has them, so that replica gets no note, and its unclean election at a failover brings them back.
+     */
+    @Test
+    void knownIssueAnAbsentReplicaKeepsALostTail() throws Exception {
+        try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
+            assertThat(simulation.run(1938)).get().asString().startsWith("lost-tail-stays-lost");
+        }
     }
 
     static Stream<SimWeakening> weakenings() {

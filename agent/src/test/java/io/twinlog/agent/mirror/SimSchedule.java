@@ -81,7 +81,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         FALL_BEHIND_AND_LEAD(1),
         DELETE_UNHEARD(2),
         MISS_A_FLIP_AND_LEAD(1),
-        LOSE_WHAT_WAS_DELETED(1);
+        LOSE_WHAT_WAS_DELETED(1),
+        // Only for scenes.
+
+        DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER(0);
 
         final int weight;
 
@@ -100,6 +103,11 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
 
     @Override
     public List<String> apply(Long seed, BitSet skipped) {
+        return run(seed, skipped, List.of());
+    }
+
+    /** @param scene the steps to take, by name; empty for the seed's own */
+    List<String> run(long seed, BitSet skipped, List<String> scene) {
         SimFile.unmapAll();
         SplittableRandom random = new SplittableRandom(seed);
         standbyCompacts = random.nextBoolean();
@@ -108,15 +116,15 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         world.tombstones = List.of(2, 2, 5).get(random.nextInt(3));
         backup = null;
         away.clear();
-        tellsStory = !skipped.isEmpty();
+        tellsStory = !skipped.isEmpty() || !scene.isEmpty();
         List<Step> bag = bag(random);
         List<String> story = new ArrayList<>();
         try {
             world.startAll();
-            for (int i = 0; i < STEPS; i++) {
+            for (int i = 0; i < (scene.isEmpty() ? STEPS : scene.size()); i++) {
                 RandomGenerator own = random.split();
                 if (!skipped.get(i)) {
-                    take(bag.get(own.nextInt(bag.size())), own, story);
+                    take(scene.isEmpty() ? bag.get(own.nextInt(bag.size())) : Step.valueOf(scene.get(i)), own, story);
                 }
             }
             world.converge();
@@ -144,6 +152,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     private static List<Step> bag(RandomGenerator random) {
         List<Step> bag = new ArrayList<>();
         for (Step step : Step.values()) {
+            if (step.weight == 0) {
+                continue;
+            }
             int factor = step.weight > 5
                     ? 1 + random.nextInt(2)
                     : List.of(0, 1, 1, 3).get(random.nextInt(4));
@@ -173,6 +184,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case FENCE -> world.beginSwitchover();
             case SWITCH_OVER -> switchOver();
             case LOSE_WHAT_WAS_DELETED -> loseWhatWasDeleted(random);
+            case DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER -> deleteATransactionAndCutItsMarker(random);
             case DELETE_UNHEARD -> deleteUnheard(random);
             case MISS_A_FLIP_AND_LEAD -> missAFlipAndLead(random);
             case FALL_BEHIND_AND_LEAD -> fallBehindAndLead(random);
@@ -319,6 +331,34 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             absent.cluster.start(absent);
             electUncleanly(absent);
         }
+    }
+
+    /** The replica that leads the failover began after a transaction's records, which the others still count as open. */
+    private void deleteATransactionAndCutItsMarker(RandomGenerator random) {
+        SimBroker late = world.standby.brokers.get(2);
+        loseForLong(late);
+        world.answerBytes = Integer.MAX_VALUE;
+        world.transactional = 10;
+        world.produce(random);
+        world.transactional = 0;
+        burst(random);
+        rounds(5);
+        burst(random);
+        world.endTransactions();
+        for (int i = 0; i < 3; i++) {
+            world.writer.brokers.forEach(SimBroker::follow);
+        }
+        deleteRecords((int) (world.writer.leader().log().logEndOffset()
+                - world.standby.leader().log().logEndOffset()));
+        world.answerBytes = 1;
+        world.mirror();
+        SimEdges.lineIsCut = true;
+        world.startAll();
+        rounds(8);
+        if (world.standby.isInSync(late)) {
+            world.standby.elect(late);
+        }
+        world.beginFailover();
     }
 
     private void finishFlip() {

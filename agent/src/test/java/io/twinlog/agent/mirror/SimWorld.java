@@ -370,6 +370,11 @@ final class SimWorld {
         doAllChores();
         brokers().forEach(replica -> promises.checkConverged(writer.leader(), replica));
         standby.brokers.forEach(replica -> promises.checkHead(writer.leader(), replica));
+        point.advance(this);
+        require(
+                "point-moves",
+                Logs.end(writer.leader().log()).equals(point.mark(standby)),
+                () -> "it stays at " + point.mark(standby));
     }
 
     /** Before any further write, which would bring a new mark. */
@@ -391,7 +396,7 @@ final class SimWorld {
     }
 
     /** The last batch is a plain one, so that every replica has a batch to be judged by. */
-    private boolean endTransactions() {
+    boolean endTransactions() {
         SimBroker leader = openLeader();
         if (leader == null || writerWasRestored) {
             return false;
