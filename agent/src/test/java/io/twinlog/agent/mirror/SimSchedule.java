@@ -1,7 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import static io.twinlog.agent.mirror.SimPromises.require;
-
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.NodeSettings;
 import io.twinlog.agent.broker.Private;
@@ -9,7 +7,6 @@ import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Phase;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +19,6 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -193,7 +189,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case WAIT_HOURS -> waitHours();
             case BACK_UP -> backup = world.isFlipping() || world.writerWasRestored ? backup : world.writer.backup();
             case RESTORE -> restore(random);
-            case FLIP_BIT -> flipBit(random);
+            case FLIP_BIT -> SimDamage.flipBit(world, random);
             case BURST -> burst(random);
             case SETTLE_AND_COMPACT -> settleAndCompact(random);
             case FLIP_AND_REJOIN -> flipAndRejoin();
@@ -554,51 +550,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             }
             rounds(3);
         }
-    }
-
-    /** In the offset, length or epoch of a batch that is yet to be mirrored. The bit comes back, as by an election. */
-    private void flipBit(RandomGenerator random) {
-        SimBroker source = world.writer.leader();
-        SimBroker copy = world.standby.leader();
-        if (source == null
-                || copy == null
-                || world.topic.compact
-                || copy.copy().map(Copy::tap).isEmpty()) {
-            return;
-        }
-        LogSegment segment = source.log().activeSegment();
-        long end = copy.log().logEndOffset();
-        List<SimLedger.Entry> before = world.promises.ledger.read(copy.log());
-        var batch = source.call(() -> segment.translateOffset(end));
-        if (batch == null
-                || end <= source.log().logStartOffset()
-                || before.isEmpty()
-                || !world.promises.ledger.history(source.log()).containsAll(before)) {
-            return;
-        }
-        int headerByte = List.of(5, 7, 7, 8, 12).get(random.nextInt(5));
-        int position = batch.position + headerByte;
-        int bit = headerByte == 7 ? 1 << random.nextInt(4) : 0x40;
-        source.run(() -> flip(segment, position, bit));
-        for (int i = 0; i < 4; i++) {
-            SimEdges.wallMillis += 6000;
-            copy.tend();
-            copy.feed();
-            world.standby.brokers.forEach(SimBroker::follow);
-        }
-        source.run(() -> flip(segment, position, bit));
-        before.removeIf(entry -> entry.next <= source.log().logStartOffset());
-        require(
-                "last-copy-kept",
-                world.promises.ledger.read(copy.log()).containsAll(before),
-                () -> copy + " dropped sound records for a flipped bit");
-    }
-
-    private static void flip(LogSegment segment, int position, int bit) throws IOException {
-        Path file = segment.log().file().toPath();
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[position] ^= (byte) bit;
-        Files.write(file, bytes);
     }
 
     private String describe() {
