@@ -69,7 +69,7 @@ class OperationsIT {
         west.write(busy, List.of("own=1"));
         assertThat(west.read(busy)).containsExactly("own=1");
         producer.commitTransaction();
-        east.twinlog("link", "alter", "--exclude-topics", "none");
+        east.twinlog("link", "alter", "--exclude-topics", "none", "--discard-differences");
         sandbox.awaitPromotable(Sandbox.WEST);
         begin(east, List.of(idle), "open=2");
         west.twinlog("switchover", "--abort-open-transactions");
