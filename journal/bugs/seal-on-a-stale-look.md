@@ -1,6 +1,6 @@
 # A take-back or an automatic failover stopped a writer that had a lease
 
-IDs: flips-5, K48, bflips-1, bflips-2, bflips-3
+IDs: flips-5, K48, bflips-1, bflips-2
 State: fixed
 Found by: a model testing flips and the one writer
 
@@ -28,9 +28,6 @@ The witness's own answer now shows whether it can seal.
 
 A seal had no deadline at first. A witness that froze with one unread, and woke after the standby had let go, deposed a healthy writer. A seal now expires after 3 s on the
 witness's clock, and the standby holds that long.
-
-No handover is taken back by itself while any node runs 0.3.0, since that release cannot hold. Sealing without the hold can lose records, so the pause stays. `status` at first
-told the operator to wait; it now shows `no-writer` and advises the failover, which needs no vouching.
 
 ## Test
 

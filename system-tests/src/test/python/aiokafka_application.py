@@ -12,13 +12,18 @@ from aiokafka.errors import KafkaError  # type: ignore[import-not-found]
 from lines import DEADLINE_S, PARTITIONS, PAUSE_S, Settings, run, say
 
 
+async def note(sent: Any, number: int) -> None:
+    """At its own acknowledgement, since the rest of a round may wait for a whole failover."""
+    at = await sent
+    say("sent", at.topic, at.partition, at.offset, number)
+
+
 async def produce(name: str, settings: Settings) -> None:
     producer = AIOKafkaProducer(bootstrap_servers=settings["bootstrap.servers"].split(","), enable_idempotence=True)
     await producer.start()
     for number in count():
         sending = [await producer.send(f"{name}-events", b"%d" % number, partition=p) for p in range(PARTITIONS)]
-        for at in await asyncio.gather(*sending):
-            say("sent", at.topic, at.partition, at.offset, number)
+        await asyncio.gather(*(note(sent, number) for sent in sending))
         await asyncio.sleep(PAUSE_S)
 
 

@@ -2,6 +2,7 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.link.Phase;
@@ -169,6 +170,23 @@ class UnattendedTest extends Stories {
         world.clock.runFor(6000);
 
         assertThat(world.west.brokers.get(0).acceptsWrites()).isTrue();
+    }
+
+    /** A known issue: an earlier release cannot hold, and a take-back without that can lose records. */
+    @Test
+    void inMidUpgradeAHandoverIsTakenBackOnlyByTheOperator() {
+        world.protocol = ProtocolVersion.THIRD;
+        order(world.west, Kind.SWITCHOVER, 3000);
+        runUntil(() -> world.east.link().phase() == Phase.REJOINING);
+        world.faults.kill(world.west);
+        world.clock.runFor(20_000);
+
+        assertThat(world.east.link().phase()).isEqualTo(Phase.REJOINING);
+        assertThat(ask(world.east, new Steps.DescribeProtocol("main")))
+                .asString()
+                .contains("fail over here");
+        ask(world.east, FAILOVER);
+        runUntil(() -> world.east.brokers.stream().allMatch(SimBroker::acceptsWrites));
     }
 
     @Test
