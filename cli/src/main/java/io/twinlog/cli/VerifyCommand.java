@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "verify",
-        description = "Compare the two clusters' logs byte for byte, also under traffic. Exits with 1 on a difference.",
+        description =
+                "Compare the two clusters' leaders' logs byte for byte, also under traffic. It reads no follower. Exits with 1 on a difference.",
         footer = {
             "  twinlog verify --bootstrap-server west-1:9092",
             "  twinlog verify --bootstrap-server west-1:9092 --since 15m --share 1/8",
@@ -93,16 +94,14 @@ final class VerifyCommand extends ClusterCommand {
                         Text.count(verdict.partitions(), "partition"));
         String compacted = verdict.compactedRecords() == 0
                 ? ""
-                : "One cluster has compacted away %s that the other still has (%s not traced to a replacement).\n"
-                        .formatted(
-                                Text.count(verdict.compactedRecords(), "record"),
-                                Text.number(verdict.unprovenRecords()));
+                : "One cluster has compacted away %s that the other still has.\n"
+                        .formatted(Text.count(verdict.compactedRecords(), "record"));
         return compared
                 + compacted
                 + (verdict.identical()
                         ? (since == null && share.of() == 1
-                                ? "The logs are the same."
-                                : "That part of the logs is the same.")
+                                ? "The leaders' logs are the same."
+                                : "That part of the leaders' logs is the same.")
                         : "The logs DIFFER in "
                                 + Text.count(verdict.differences().size(), "partition") + ":\n")
                 + Text.table(

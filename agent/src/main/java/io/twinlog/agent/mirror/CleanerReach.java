@@ -1,6 +1,9 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.Cleaned;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Malformed;
 import java.io.IOException;
@@ -10,12 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
@@ -35,6 +41,21 @@ final class CleanerReach {
     ToLongFunction<UnifiedLog> now(Broker broker) {
         Map<TopicPartition, Long> checkpoints = Internals.cleanerCheckpoints(broker);
         return log -> Math.max(checkpoints.getOrDefault(log.topicPartition(), 0L), below(log));
+    }
+
+    Cleaned cleaned(Broker broker) {
+        ToLongFunction<UnifiedLog> below = now(broker);
+        LinkView view = broker.view();
+        Set<String> topics = new HashSet<>();
+        for (Link link : view.links()) {
+            for (TopicImage topic : view.topics(link)) {
+                topic.partitions().keySet().stream()
+                        .flatMap(index -> Logs.partition(broker, new TopicPartition(topic.name(), index)).stream())
+                        .filter(partition -> below.applyAsLong(partition.localLogOrException()) > 0)
+                        .forEach(partition -> topics.add(topic.name()));
+            }
+        }
+        return new Cleaned(topics);
     }
 
     long below(UnifiedLog log) {

@@ -1,10 +1,13 @@
 package io.twinlog.cli.verify;
 
+import io.twinlog.cli.verify.Compaction.On;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
@@ -24,9 +27,14 @@ final class Comparison {
     record Range(long start, long end) {}
 
     final TopicPartition partition;
-    final Compaction compaction = new Compaction();
+    final Compaction compaction;
     private final boolean compacted;
+    private long begin;
     private long position;
+
+    /** How far the first pass has come. */
+    private long reached;
+
     private long end = -1;
     private int extensions;
     private @Nullable Difference difference;
@@ -36,7 +44,15 @@ final class Comparison {
     volatile long offsets;
     volatile long bytes;
 
+    /** Grows with any progress, also in a later pass. */
+    volatile long steps;
+
     Comparison(TopicPartition partition, boolean compacted) {
+        this(partition, compacted, Compaction.MOST_KEYS);
+    }
+
+    Comparison(TopicPartition partition, boolean compacted, int mostKeys) {
+        compaction = new Compaction(mostKeys);
         this.partition = partition;
         this.compacted = compacted;
     }
@@ -50,7 +66,7 @@ final class Comparison {
     }
 
     boolean done() {
-        return difference != null || (end >= 0 && position >= end && !compaction.waiting());
+        return difference != null || (end >= 0 && position >= end && compaction.isSettled());
     }
 
     @Nullable
@@ -72,6 +88,7 @@ final class Comparison {
     /** Leaves out what lies below, unless it has begun. */
     void startAt(long offset) {
         if (end < 0) {
+            begin = offset;
             position = offset;
         }
     }
@@ -86,8 +103,12 @@ final class Comparison {
         }
         if (end < 0) {
             end = longer;
-        } else if (position >= end && compaction.waiting()) {
-            if (longer > position && extensions++ < MOST_EXTENSIONS) {
+        } else if (position >= end && !compaction.isSettled()) {
+            if (compaction.firstUnexcused().isEmpty()) {
+                compaction.beginNextPass();
+                position = Math.max(begin, start);
+                extensions = 0;
+            } else if (longer > position && extensions++ < MOST_EXTENSIONS) {
                 end = longer;
             } else {
                 differ(
@@ -113,15 +134,19 @@ final class Comparison {
             if (order == 0) {
                 compareBatches(batch, theirs.remove());
             } else if (compacted) {
-                batch.header().forEach(record -> see(batch.header(), record, false));
+                batch.header().forEach(record -> see(batch.header(), record, order < 0 ? On.HERE : On.THERE));
             } else {
                 differ(
                         batch.header().baseOffset(),
                         "only " + (order < 0 ? "this" : "the other") + " cluster has a batch here");
             }
-            offsets += Math.max(0, batch.header().nextOffset() - position);
-            bytes += batch.bytes().remaining();
+            if (position >= reached) {
+                offsets += Math.max(0, batch.header().nextOffset() - position);
+                bytes += batch.bytes().remaining();
+            }
+            steps += Math.max(0, batch.header().nextOffset() - position);
             position = Math.max(position, batch.header().nextOffset());
+            reached = Math.max(reached, position);
         }
         return position > before;
     }
@@ -142,8 +167,8 @@ final class Comparison {
     private void compareBatches(Batch ours, Batch theirs) {
         RecordBatch header = ours.header();
         if (ours.bytes().equals(theirs.bytes())) {
-            if (compaction.waiting()) {
-                header.forEach(record -> see(header, record, true));
+            if (compaction.follows()) {
+                header.forEach(record -> see(header, record, On.BOTH));
             }
         } else if (!header.isValid() || !theirs.header().isValid()) {
             differ(
@@ -167,18 +192,23 @@ final class Comparison {
             batch.forEach(record -> byOffset.computeIfAbsent(record.offset(), offset -> new ArrayList<>())
                     .add(record));
         }
+        Set<Long> here = new HashSet<>();
+        ours.forEach(record -> here.add(record.offset()));
         for (List<Record> copies : byOffset.values()) {
             if (copies.size() > 1 && !content(copies.get(0)).equals(content(copies.get(1)))) {
                 differ(copies.get(0).offset(), "the records differ");
                 return;
             }
-            see(ours, copies.get(0), copies.size() > 1);
+            see(
+                    ours,
+                    copies.get(0),
+                    copies.size() > 1 ? On.BOTH : here.contains(copies.get(0).offset()) ? On.HERE : On.THERE);
         }
     }
 
-    private void see(RecordBatch batch, Record record, boolean onBoth) {
+    private void see(RecordBatch batch, Record record, On on) {
         if (record.offset() >= position) {
-            compaction.see(batch, record, onBoth);
+            compaction.see(batch, record, on);
         }
     }
 

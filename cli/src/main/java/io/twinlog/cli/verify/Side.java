@@ -3,14 +3,18 @@ package io.twinlog.cli.verify;
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Cleaned;
+import io.twinlog.core.call.NoAnswer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.IsolationLevel;
@@ -112,6 +116,19 @@ public final class Side {
                             limit.applyAsLong(TopicConfig.RETENTION_BYTES_CONFIG)));
         }
         return cleanups;
+    }
+
+    /** The topics that a broker has ever compacted. One that does not say adds none, which can only show more differences. */
+    Set<String> cleaned() {
+        return cluster.nodes().parallelStream()
+                .flatMap(node -> {
+                    try {
+                        return remote.askBroker(Endpoint.of(node), new Cleaned.ListCleaned()).topics().stream();
+                    } catch (NoAnswer | Refusal e) {
+                        return Stream.empty();
+                    }
+                })
+                .collect(Collectors.toSet());
     }
 
     /** @param recent the first offset with a timestamp in the window, or else the end */

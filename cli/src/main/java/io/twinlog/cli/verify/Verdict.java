@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param offsets how many offsets were compared
  * @param compactedRecords records that only one cluster still has, because the other has compacted them away
- * @param unprovenRecords those of them whose replacement was not looked for, since there were too many keys
+ * @param unprovenRecords always 0; release 0.3.0 did not follow every key
  */
 public record Verdict(
         boolean identical,

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -120,6 +121,45 @@ class ComparisonTest {
     }
 
     @Test
+    void aCopyThatLacksATombstoneButHasTheValueDiffers() {
+        List<MemoryRecords> undeleted = List.of(batch(0, "a=1"), batch(2, "z=1"));
+
+        assertThat(compare(true, List.of(batch(1, "a="), batch(2, "z=1")), undeleted)
+                        .difference())
+                .extracting(Difference::offset)
+                .isEqualTo(0L);
+        assertThat(compare(true, List.of(batch(0, "a=1"), batch(1, "a="), batch(2, "z=1")), undeleted)
+                        .difference())
+                .extracting(Difference::offset)
+                .isEqualTo(0L);
+    }
+
+    @Test
+    void anAbortedWriteReplacesNothing() {
+        MemoryRecords aborted = batch(true, 1, "a=2");
+        MemoryRecords abort = marker(2, ControlRecordType.ABORT);
+
+        assertThat(compare(true, List.of(batch(0, "a=1"), aborted, abort), List.of(aborted, abort))
+                        .difference())
+                .extracting(Difference::offset)
+                .isEqualTo(0L);
+    }
+
+    @Test
+    void aLostKeyIsFoundAmongMoreKeysThanFitInMemory() {
+        for (int lost = 0; lost < 20; lost++) {
+            String[] older = IntStream.range(0, 20).mapToObj(key -> key + "=1").toArray(String[]::new);
+            String[] newer = older.clone();
+            newer[lost] = "z=1";
+
+            assertThat(compare(true, List.of(batch(0, older), batch(20, newer)), List.of(batch(20, newer)))
+                            .difference())
+                    .extracting(Difference::offset)
+                    .isEqualTo((long) lost);
+        }
+    }
+
+    @Test
     void aFlippedBitIsReportedAsCorruption() {
         MemoryRecords damaged = batch(0, "a=1");
         damaged.buffer().put(damaged.sizeInBytes() - 2, (byte) 'x');
@@ -162,8 +202,9 @@ class ComparisonTest {
 
     /** Drives a comparison as the verifier does, with fetches of different lengths from the two copies. */
     private static Comparison compare(boolean compacted, List<MemoryRecords> here, List<MemoryRecords> there) {
-        Comparison comparison = new Comparison(new TopicPartition("t", 0), compacted);
-        for (int round = 0; round < 2; round++) {
+        // With so few keys a pass, the logs of these tests need several.
+        Comparison comparison = new Comparison(new TopicPartition("t", 0), compacted, 3);
+        for (int round = 0; round < 100 && !comparison.done(); round++) {
             comparison.bound(range(here), range(there));
             boolean moved = true;
             while (moved && comparison.wantsRecords()) {

@@ -69,6 +69,7 @@ class SecurityIT {
     private static final String PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
     private static final List<String> LOOKING = List.of(
             "ListLinks",
+            "ListCleaned",
             "DescribeLink",
             "ListPermissions",
             "Status",

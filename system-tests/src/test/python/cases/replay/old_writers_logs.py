@@ -1,0 +1,73 @@
+"""`lost` is incomplete exactly when the old writer no longer has all that it wrote. Three failovers:
+
+1. A topic had grown, so the rejoin copies it again. Nothing is unknown, and version 1 transactions can be replayed.
+2. The old writer had deleted records that never crossed.
+3. The old writer comes back from a backup that ends below the writer's log start.
+"""
+
+import os
+
+from confluent_kafka import Producer
+from confluent_kafka.admin import NewPartitions
+
+from books import brief, come_back, create, delete_records, fail_over, lost, replay, settle, stop_mirroring
+from lib import QUIET, admin, main, named, need, pair, until, write
+
+
+def check():
+    with pair("--set", "log.retention.check.interval.ms=500", "--set", "log.initial.task.delay.ms=500") as p:
+        wrong = []
+
+        def expect(what, writer, records, reason):
+            code, report = lost(p, writer)
+            explained = code == 1 and reason in str(report["unknown"]) if reason else code == 0
+            if report["records"] != records or not explained:
+                wrong.append(f"{what}: lost exits {code} with {brief(report)}")
+
+        for topic in ("audit", "pay"):
+            create(p, topic)
+        write(p.east, "audit", named("a", 0, 10))
+        settle(p, "west")
+        stop_mirroring(p, "east")
+        east = admin(p.east)
+        east.create_partitions([NewPartitions("audit", 2)])["audit"].result(30)
+        producer = Producer({"bootstrap.servers": p.east, "transactional.id": "settler", **QUIET})
+        producer.init_transactions(60)
+        producer.begin_transaction()
+        producer.produce("pay", "settlement")
+        producer.commit_transaction(30)
+        del producer
+        fail_over(p, "east")
+        come_back(p, "east")
+        expect("a grown topic", "west", 1, None)
+        done = replay(p, "east", "west", "--all", "--transactions", "committed")
+        if done != (0, {"replayed": 1}):
+            wrong.append(f"a grown topic: the replay gives {done}")
+
+        settle(p, "east")
+        stop_mirroring(p, "west")
+        write(p.west, "audit", named("a", 10, 110))
+        delete_records(p.west, "audit")
+        segment = p.layout["clusters"]["west"]["brokers"][0]["dir"] + f"/data/audit-0/{0:020}.log"
+        until(lambda: not os.path.exists(segment), "the segment's deletion")
+        p.act("stop", "west")
+        p.command("failover", p.east)
+        come_back(p, "west")
+        expect("deleted records", "east", 0, "had deleted")
+
+        settle(p, "west")
+        p.act("backup", "east")
+        write(p.east, "audit", named("b", 10, 60))
+        delete_records(p.east, "audit", 30)
+        settle(p, "west")
+        stop_mirroring(p, "east")
+        write(p.east, "audit", named("b", 60, 160))
+        fail_over(p, "east")
+        p.act("restore", "east")
+        come_back(p, "east")
+        expect("a backup", "west", 0, "lost the end of its logs")
+        need(not wrong, "; ".join(wrong))
+        return "each account is as complete as it says"
+
+
+main(check)
