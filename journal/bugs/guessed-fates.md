@@ -1,6 +1,6 @@
 # `lost` and replay guessed what had become of a record
 
-IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, core-4, K18
+IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, core-4, bgroups-3, K18
 State: fixed
 Found by: a model testing `lost`, reports and replay, and one testing random load
 
@@ -21,6 +21,9 @@ older value.
 A copy carries its original's `Name`, and keeps it when it is lost and replayed in its turn. One scan of raw batches, from the cut to the end, decides
 each fate (`RangeReplay`, `Lookalikes`). Without evidence a record is doubtful, and only then does a note count, if only switchovers have followed it. Notes merge.
 A copy by 0.3.0 is known by its `twinlog.replay` header, offset and timestamp.
+
+The first version paid twice where a topic that had never crossed was made, replayed into, deleted and made again: the empty log passed for whole. The note now keeps
+the ID of the topic that it first wrote to.
 
 The scan reads uncommitted and follows the markers itself, since a read-committed one would wait for every application's open transaction.
 

@@ -4,6 +4,7 @@
 - `tolls` (LogAppendTime): another producer writes equal records, which may be retries. All are doubtful.
 - `due`: the retries are stamped 15 minutes ahead. All were resent.
 - `expired`: the retries are deleted before the rejoin. All are doubtful, and written only on the operator's word.
+- `fresh` never crossed. It is made on the new writer and replayed, and then deleted and made again: no second replay.
 - `strict` refuses old timestamps, and `zone`, which sorts after it, must come back all the same.
 
 Without the operator's word, a replay waits for the producers' retries. It refuses a writer that is not the link's.
@@ -12,6 +13,8 @@ Without the operator's word, a replay waits for the producers' retries. It refus
 import subprocess
 import time
 from collections import Counter
+
+from confluent_kafka.admin import NewTopic
 
 from books import (
     answer,
@@ -29,13 +32,17 @@ from books import (
     stop_mirroring,
     values,
 )
-from lib import TWINLOG, main, named, need, pair, write
+from lib import TWINLOG, admin, main, named, need, pair, write
 
 APPEND_TIME = {"message.timestamp.type": "LogAppendTime"}
 
 
 def fares(ids):
     return [{"key": f"card-{i % 100}", "value": "2.80", "headers": {"payment": str(i)}} for i in ids]
+
+
+def make(client, topic):
+    client.create_topics([NewTopic(topic, 1, 1)])[topic].result(30)
 
 
 def first_words(p):
@@ -71,6 +78,9 @@ def check():
         send(p.east, "fares", fares(range(100)))
         for topic, records in repeated.items():
             send(p.east, topic, records)
+        east, west = admin(p.east), admin(p.west)
+        make(east, "fresh")
+        write(p.east, "fresh", named("p", 0, 50))
         write(p.east, "strict", named("p", 0, 30))
         too_old = time.time() + 11
         write(p.east, "zone", named("p", 0, 40))
@@ -80,6 +90,7 @@ def check():
         send(p.west, "fares", fares(range(100, 200)))
         delete_records(p.west, "expired")
         come_back(p, "east")
+        make(west, "fresh")
 
         wrong = []
 
@@ -89,7 +100,7 @@ def check():
 
         code, report = lost(p, "west")
         expect("lost's exit status", code, 1)
-        expect("gone", report["topics"], {"fares": 100, "strict": 30, "zone": 40})
+        expect("gone", report["topics"], {"fares": 100, "fresh": 50, "strict": 30, "zone": 40})
         expect("resent and doubtful", (report["resent"], report.get("doubtful")), (3000, 30))
         expect("named as doubtful", "expired-0, tolls-0" in str(report["unknown"]).replace(" and ", ", "), True)
         expect("a replay without the word", first_words(p).startswith("Waiting"), True)
@@ -108,8 +119,12 @@ def check():
             done = replay(p, "east", "west", "--topic", "expired,tolls", "--write-doubtful")
             expect("on the operator's word", done, (0, {column: 30}))
         delete_records(p.west, "zone")
+        west.delete_topics(["fresh"])["fresh"].result(30)
+        make(west, "fresh")
         expect(
-            "once the copies have expired", replay(p, "east", "west", "--topic", "zone"), (0, {"replayed_before": 40})
+            "once the copies are deleted",
+            replay(p, "east", "west", "--topic", "fresh,zone"),
+            (0, {"replayed_before": 90}),
         )
         code, report = lost(p, "west")
         expect(f"the last account ({brief(report)})", (code, report["topics"]), (0, {"strict": 30}))

@@ -6,6 +6,7 @@
 """
 
 import os
+import time
 
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewPartitions
@@ -24,8 +25,8 @@ def check():
             if report["records"] != records or not explained:
                 wrong.append(f"{what}: lost exits {code} with {brief(report)}")
 
-        for topic in ("audit", "pay"):
-            create(p, topic)
+        create(p, "audit", settings={"segment.ms": "500"})
+        create(p, "pay")
         write(p.east, "audit", named("a", 0, 10))
         settle(p, "west")
         stop_mirroring(p, "east")
@@ -47,13 +48,15 @@ def check():
         settle(p, "east")
         stop_mirroring(p, "west")
         write(p.west, "audit", named("a", 10, 110))
-        delete_records(p.west, "audit")
-        segment = p.layout["clusters"]["west"]["brokers"][0]["dir"] + f"/data/audit-0/{0:020}.log"
-        until(lambda: not os.path.exists(segment), "the segment's deletion")
+        time.sleep(1)  # The next record begins a segment.
+        write(p.west, "audit", ["last"])
+        delete_records(p.west, "audit", 110)
+        segment = p.layout["clusters"]["west"]["brokers"][0]["dir"] + f"/data/audit-0/{10:020}.log"
+        until(lambda: not os.path.exists(segment), "the segment's deletion", 30)
         p.act("stop", "west")
         p.command("failover", p.east)
         come_back(p, "west")
-        expect("deleted records", "east", 0, "had deleted")
+        expect("deleted records", "east", 1, "had deleted")
 
         settle(p, "west")
         p.act("backup", "east")

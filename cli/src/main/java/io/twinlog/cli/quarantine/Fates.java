@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.call.Quarantined.Replay;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,11 +109,20 @@ final class Fates {
             WriterLogs.Extent log = after.log(range);
             range.settle(
                     judged.log(range).end(),
-                    log.start() > range.from() || (!log.isOf(range.saved) && histories.writerHad(range.saved)),
+                    log.start() > range.from() || wasDeleted(range.saved, log),
                     () -> logs.topic(range.saved.range().topic()).remembersMs());
             believeNotes(ranges.get(i), range, log);
         }
         return judged;
+    }
+
+    /** Whether the writer has deleted a topic in which retries or copies may have been. */
+    private boolean wasDeleted(Saved saved, WriterLogs.Extent log) {
+        Replay note = saved.replay();
+        return !log.isOf(saved)
+                && (histories.writerHad(saved)
+                        || (note != null
+                                && (note.topicId() == null || !note.topicId().equals(log.topicId()))));
     }
 
     /** The cut, unless the writer's log was shorter than that when a replay began. */

@@ -264,7 +264,7 @@ final class RangeReplay {
         List<Long> done = Replay.runs(byOffset.entrySet().stream()
                 .filter(lost -> lost.getValue().fate == Fate.REPLAYED)
                 .mapToLong(Map.Entry::getKey));
-        return saved.with(
-                new Replay(done, unfinished ? log.end() : null, log.end(), log.generation()).over(saved.replay()));
+        return saved.with(new Replay(done, unfinished ? log.end() : null, log.end(), log.generation(), log.topicId())
+                .over(saved.replay()));
     }
 }

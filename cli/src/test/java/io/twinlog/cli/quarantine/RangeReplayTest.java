@@ -127,11 +127,11 @@ class RangeReplayTest {
 
     @Test
     void anOvertakenReplayErasesNoProgressButALaterGenerationDoes() {
-        Replay stored = new Replay(List.of(0L, 100L), null, 5L, 2);
+        Replay stored = new Replay(List.of(0L, 100L), null, 5L, 2, null);
 
-        assertThat(new Replay(List.of(100L, 101L), 200L, 200L, 2).over(stored))
-                .isEqualTo(new Replay(List.of(0L, 101L), 200L, 5L, 2));
-        assertThat(new Replay(List.of(), 7L, 7L, 3).over(stored).done()).isEmpty();
+        assertThat(new Replay(List.of(100L, 101L), 200L, 200L, 2, null).over(stored))
+                .isEqualTo(new Replay(List.of(0L, 101L), 200L, 5L, 2, null));
+        assertThat(new Replay(List.of(), 7L, 7L, 3, null).over(stored).done()).isEmpty();
     }
 
     /** Payments, retries, failovers and whole, interrupted and repeated replays, in any order and without any note. */

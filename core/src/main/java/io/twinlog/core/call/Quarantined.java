@@ -104,14 +104,16 @@ public interface Quarantined {
      * @param unfinishedFrom the writer's log end when a replay began that has not reported its end; otherwise null
      * @param lowestFrom the lowest such end of any replay; null before release 0.3.1
      * @param generation the writer's when {@code done} was true; null before release 0.3.1
+     * @param topicId of the topic that the first replay wrote to; null before release 0.3.1
      */
     record Replay(
             List<Long> done,
             @Nullable Long unfinishedFrom,
             @Nullable Long lowestFrom,
-            @Nullable Integer generation) {
+            @Nullable Integer generation,
+            @Nullable UUID topicId) {
         public Replay(List<Long> done, @Nullable Long unfinishedFrom) {
-            this(done, unfinishedFrom, null, null);
+            this(done, unfinishedFrom, null, null, null);
         }
 
         public static List<Long> runs(LongStream offsets) {
@@ -146,7 +148,8 @@ public interface Quarantined {
                             .filter(Objects::nonNull)
                             .min(Long::compare)
                             .orElse(null),
-                    order > 0 ? generation : stored.generation);
+                    order > 0 ? generation : stored.generation,
+                    stored.topicId);
         }
     }
 
