@@ -18,7 +18,7 @@ The leader's first transaction must abort. It then closes its producer, and afte
 
 ## Test
 
-`cases/producers/stale_requests.py` stages the worker and its producer with single requests, since the build has no Connect.
+`cases/producers/stale_requests.py` stages the worker and its producer with single requests, since the build has no Connect. A real worker took changes again, in one run.
 
 ## Cost
 

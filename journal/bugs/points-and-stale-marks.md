@@ -16,10 +16,11 @@ matched to commits by counting, so one that the network delays past its retry, w
 ## Fix
 
 None was tried, for lack of time. For the second, a leader could refuse a request for markers that a later one of the same coordinator has overtaken.
+Correlation IDs start again with the sender, though, and a wrong refusal would hold every transaction of that broker.
 
 ## Test
 
-None. The sandbox cannot delay one request between two brokers of a cluster, nor hold back the news of one election while commits cross.
+None was built. The sandbox cannot delay one request between two brokers of a cluster, so the second would need a hand-made marker that lands between two rounds.
 
 ## Cost
 

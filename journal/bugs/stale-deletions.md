@@ -21,7 +21,7 @@ Another application's deletion still passes if it comes later than that, if its 
 
 ## Test
 
-`cases/producers/stale_requests.py`.
+`cases/producers/stale_requests.py`. The tester's Streams application then made all 1,000 results, in one run.
 
 ## Cost
 

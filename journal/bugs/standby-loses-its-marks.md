@@ -20,7 +20,7 @@ within a second on a standby, and in any case before it settles. To sync the log
 
 ## Test
 
-`cases/producers/standbys_own_ids.py`, in both transaction versions.
+`cases/producers/standbys_own_ids.py`, in both transaction versions. On 0.3.0 its version 2 commit was refused. The tester's own script passed too.
 
 ## Cost
 

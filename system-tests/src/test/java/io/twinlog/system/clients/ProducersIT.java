@@ -446,7 +446,11 @@ class ProducersIT {
     /** A broker opens its listeners one after another, so this one may still be closed when another already serves. */
     private boolean listsEast(String address) {
         try {
-            return Wire.metadata(address, PROBES).brokersById().containsKey(101);
+            // A standby that does not answer is listed under aliases.
+            return Wire.metadata(address, PROBES).brokers().stream()
+                    .map(node -> node.host() + ":" + node.port())
+                    .toList()
+                    .containsAll(List.of(sandbox.east().clients().split(",")));
         } catch (NoAnswer e) {
             return false;
         }
