@@ -331,17 +331,20 @@ class ProducersIT {
     @Order(10)
     void aRedirectIsGivenUnderTheClientsOwnAcls() {
         ResourcePattern secret = new ResourcePattern(ResourceType.TOPIC, "linked-secret", PatternType.LITERAL);
+        String standby = sandbox.east().clients().split(",")[0];
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.clients()))) {
+            get(admin.createTopics(List.of(new NewTopic(secret.name(), 1, (short) 3)))
+                    .all());
+            Await.until(LIMIT, () -> partitionsShown(standby, secret.name()) == 1, () -> "no redirect before the ACL");
             get(admin.createAcls(List.of(new AclBinding(
                             secret,
                             new AccessControlEntry("User:ANONYMOUS", "*", AclOperation.ALL, AclPermissionType.DENY))))
                     .all());
         }
-        String standby = sandbox.east().clients().split(",")[0];
-        Await.until(
-                LIMIT,
-                () -> Wire.metadata(standby, secret.name()).errors().containsValue(Errors.TOPIC_AUTHORIZATION_FAILED),
-                () -> "the standby ignores the ACL");
+        Await.until(LIMIT, () -> partitionsShown(standby, secret.name()) == 0, () -> "the standby ignores the ACL");
+        // Its copy of the ACLs may be out of date, so only the writer's refusal is final.
+        assertThat(Wire.metadata(standby, secret.name()).errors())
+                .containsExactly(Map.entry(secret.name(), Errors.LEADER_NOT_AVAILABLE));
 
         MetadataResponse redirect = Wire.metadata(standby, PROBES);
         assertThat(redirect.errors()).isEmpty();
@@ -383,6 +386,15 @@ class ProducersIT {
                 .initTransactions();
 
         assertThat(east.describe("born-late").producerId()).isNotEqualTo(carried);
+    }
+
+    private static int partitionsShown(String address, String topic) {
+        return Wire.metadata(address, topic)
+                .data()
+                .topics()
+                .find(topic)
+                .partitions()
+                .size();
     }
 
     private boolean isToldBand(String cluster, int band) {
