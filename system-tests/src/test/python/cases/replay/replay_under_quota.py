@@ -26,4 +26,4 @@ def check():
         return "all are replayed"
 
 
-main(check)
+main(check, known="The replay stopped", race=True)
