@@ -83,6 +83,11 @@ final class Memberships {
                 .toList();
     }
 
+    /** Whether a member's ID has that hash. */
+    static boolean hasHolder(@Nullable Group group, int holder) {
+        return members(group).anyMatch(member -> member.id().hashCode() == holder);
+    }
+
     /** How long a member's application may go without polling. */
     static long pollLimitMs(@Nullable Group group) {
         return members(group).mapToLong(Member::rebalanceTimeoutMs).reduce(Returns.WINDOW_MS, Math::max);

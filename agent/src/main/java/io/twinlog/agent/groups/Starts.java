@@ -63,7 +63,7 @@ final class Starts {
      * @param owed where the member stood, in each partition whose replicas must know
      * @param unnoted the partitions whose end must be noted
      */
-    private record Needs(int generation, int groupEpoch, List<Debt> owed, Map<PartitionId, Note> unnoted) {}
+    private record Needs(int generation, int groupEpoch, int holder, List<Debt> owed, Map<PartitionId, Note> unnoted) {}
 
     Starts(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
@@ -109,7 +109,16 @@ final class Starts {
                 .thenCompose(outageMs -> coordinator.submitIfNeeded((shard, records) -> {
                     closed.amend(shard, request, response, answer);
                     Returns.fetchedOffsets(shard, group, asked.memberId(), client.clientId(), records);
-                    Needs needs = needs(shard, group, client.clientId(), slots, outageMs, records);
+                    List<String> ids = Memberships.idsOf(shard.group(group), client.clientId());
+                    Needs needs = needs(
+                            shard,
+                            group,
+                            asked.memberId() != null && ids.contains(asked.memberId())
+                                    ? List.of(asked.memberId())
+                                    : ids,
+                            slots,
+                            outageMs,
+                            records);
                     // What it is owed, or is no longer refused, would not cross with it.
                     if (!shard.takesNotes()
                             && !(records.isEmpty() && needs.owed().isEmpty())) {
@@ -160,19 +169,24 @@ final class Starts {
         return slots;
     }
 
+    /** @param askers the members that the request may be from */
     private Needs needs(
             Shard shard,
             String group,
-            String clientId,
+            List<String> askers,
             List<Slot> slots,
             long outageMs,
             List<CoordinatorRecord> records) {
         Group members = shard.group(group);
         boolean returning = shard.notes().isYoungerThan(Note.on(Note.Kind.RETURNED, group), Returns.WINDOW_MS)
                 || (shard.recentFailover() != null && Memberships.mayHaveTimedOut(members, outageMs));
-        Needs needs =
-                new Needs(shard.link().generation(), Memberships.epoch(members), new ArrayList<>(), new HashMap<>());
-        for (Slot slot : Memberships.idsOf(members, clientId).isEmpty() ? List.<Slot>of() : slots) {
+        Needs needs = new Needs(
+                shard.link().generation(),
+                Memberships.epoch(members),
+                askers.isEmpty() ? 0 : askers.get(0).hashCode(),
+                new ArrayList<>(),
+                new HashMap<>());
+        for (Slot slot : askers.isEmpty() ? List.<Slot>of() : slots) {
             PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
             if (partition == null || registration(partition) == null) {
                 continue;
@@ -186,15 +200,23 @@ final class Starts {
                     shard.notes()
                             .put(
                                     note,
-                                    owed.become(Start.State.RESUMED, System.currentTimeMillis())
+                                    owed.resumedBy(needs.holder(), System.currentTimeMillis())
                                             .toCommit(),
                                     records);
                 }
-            } else if (known == null) {
+            } else if (isUnnoted(shard, note)) {
                 needs.unnoted().put(partition, note);
             }
         }
         return needs;
+    }
+
+    /** A successor begins anew. A member that only looks its offset up again does not. */
+    private static boolean isUnnoted(Shard shard, Note note) {
+        Start known = shard.notes().start(note.group(), note.subject());
+        return known == null
+                || (known.state() != Start.State.OWED
+                        && !Memberships.hasHolder(shard.group(note.group()), known.holder()));
     }
 
     /** Where "latest" must lead a member that takes its position now; null for the log's end. */
@@ -264,11 +286,12 @@ final class Starts {
             boolean open = shard.takesNotes() && shard.link().generation() == needs.generation();
             for (End end : open ? ends : List.<End>of()) {
                 Note note = Objects.requireNonNull(needs.unnoted().get(end.partition()));
-                if (shard.notes().start(note.group(), note.subject()) == null) {
+                if (isUnnoted(shard, note)) {
                     Start start = new Start(
                             end.offset(),
                             needs.generation(),
                             Start.State.HELD,
+                            needs.holder(),
                             end.partition().topic(),
                             System.currentTimeMillis());
                     shard.notes().put(note, start.toCommit(), records);

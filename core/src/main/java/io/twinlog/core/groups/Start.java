@@ -8,9 +8,10 @@ import java.util.UUID;
  * auto.offset.reset=latest} it began no earlier, and that is where "latest" must lead it if a failover dismisses it.
  *
  * @param offset counts only as far as that generation's records survive
+ * @param holder the hash of the ID of the member that took its position there
  * @param sinceMs when it came into this state
  */
-public record Start(long offset, int generation, State state, UUID topicId, long sinceMs) {
+public record Start(long offset, int generation, State state, int holder, UUID topicId, long sinceMs) {
     /** Then the member resumes where the generation ends. */
     public static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -27,24 +28,29 @@ public record Start(long offset, int generation, State state, UUID topicId, long
 
     /** For a member that began where the new writer did not hear of it. */
     public static Start unknown(int failoverGeneration, UUID topicId, long nowMs) {
-        return new Start(UNKNOWN, failoverGeneration - 1, State.OWED, topicId, nowMs);
+        return new Start(UNKNOWN, failoverGeneration - 1, State.OWED, 0, topicId, nowMs);
     }
 
     public static Start of(Commit commit) {
-        String[] parts = commit.metadata().split(" ", 2);
+        String[] parts = commit.metadata().split(" ", 3);
         return new Start(
                 commit.offset(),
                 Integer.parseInt(parts[0]),
                 State.valueOf(parts[1]),
+                Integer.parseInt(parts[2]),
                 commit.topicId(),
                 commit.timestampMs());
     }
 
     public Commit toCommit() {
-        return new Commit(new Position(offset, -1), generation + " " + state, sinceMs, -1, topicId);
+        return new Commit(new Position(offset, -1), generation + " " + state + " " + holder, sinceMs, -1, topicId);
     }
 
     public Start become(State next, long nowMs) {
-        return new Start(offset, generation, next, topicId, nowMs);
+        return new Start(offset, generation, next, holder, topicId, nowMs);
+    }
+
+    public Start resumedBy(int member, long nowMs) {
+        return new Start(offset, generation, State.RESUMED, member, topicId, nowMs);
     }
 }

@@ -7,7 +7,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class NoteTest {
-    private static final Start AT_50 = new Start(50, 3, Start.State.KEPT, new UUID(1, 1), 1000);
+    private static final Start AT_50 = new Start(50, 3, Start.State.KEPT, -7, new UUID(1, 1), 1000);
 
     @Test
     void aNoteSurvivesAnyName() {
