@@ -30,6 +30,7 @@
     <jackson.version>2.21.7</jackson.version>
     <!-- Each system test class runs about ten processes: one class at a time for each five cores. -->
     <system.forks>0.2C</system.forks>
+    <unit.forks>0.125C</unit.forks>
   </properties>
 
   <dependencies>
@@ -94,6 +95,8 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
+          <!-- So that the simulations run side by side. -->
+          <configuration><forkCount>${unit.forks}</forkCount></configuration>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -95,9 +95,26 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- Failsafe orders classes by the times of its last run, which a fresh checkout lacks. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals><goal>run</goal></goals>
+            <configuration>
+              <target><copy file="class-times.csv" tofile=".surefire-times" overwrite="true"/></target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.4</version>
+        <version>3.5.6</version>
         <configuration>
+          <!-- New classes first, then the longest. -->
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>times</runOrderStatisticsFileChecksum>
           <forkCount>${system.forks}</forkCount>
           <reuseForks>false</reuseForks>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
