@@ -7,16 +7,16 @@ import time
 from confluent_kafka import TopicPartition
 
 from lib import Java, admin, main, named, need, pair, read, until, write
-from polling import Polling, stored, writers_listener
+from polling import Polling, stored
 
 PROTOCOLS = ("classic", "consumer")
 PARTITIONS = {"accounts": 2, "alerts": 1, "rates": 1, "tail": 1, "orders": 1}
 
 
-def join(servers, group, topic, **settings):
+def join(p, group, topic, **settings):
     """Returns once the member has a position in each partition."""
     settings = {"enable.partition.eof": True, **settings}
-    member = Polling(servers, group, lambda consumer: consumer.subscribe([topic]), **settings)
+    member = Polling(p.clients, group, lambda consumer: consumer.subscribe([topic]), **settings)
     until(lambda: len(member.ended) == PARTITIONS[topic], f"{group} has its positions")
     return member
 
@@ -42,13 +42,13 @@ def check():
                 ("static", "rates", static, kept + new),
             ]:
                 group = f"{name}-{protocol}"
-                members[group], expected[group] = join(p.clients, group, topic, **settings), records
+                members[group], expected[group] = join(p, group, topic, **settings), records
         tail = {"group.instance.id": "pod-0", "enable.auto.commit": False}
-        predecessor = join(p.clients, "tail", "tail", **tail)
+        predecessor = join(p, "tail", "tail", **tail)
         predecessor.hold()
         predecessor.consumer.close()
         write(p.east, "tail", old)
-        members["tail"], expected["tail"] = join(p.clients, "tail", "tail", **tail), new
+        members["tail"], expected["tail"] = join(p, "tail", "tail", **tail), new
         write(p.east, "accounts", ["hello"])
         for protocol in PROTOCOLS:
             until(lambda: stored(p.west, f"quiet-{protocol}", "accounts") == 1, "a commit on the standby")
@@ -60,7 +60,6 @@ def check():
         until(lambda: read(p.west, "orders") == old[5:], "the log's start on the standby")
 
         p.lag()
-        writer = writers_listener(p)
         write(p.east, "orders", named("lost", 0, 100))
         javas = {
             f"java-{protocol}": Java(
@@ -70,10 +69,10 @@ def check():
         }
         for protocol in PROTOCOLS:
             group = f"lost-{protocol}"
-            members[group], expected[group] = join(writer, group, "orders", **{"group.protocol": protocol}), new
+            members[group], expected[group] = join(p, group, "orders", **{"group.protocol": protocol}), new
         hasty = {"session.timeout.ms": 6000, "heartbeat.interval.ms": 500, "client.id": "hasty"}
-        members["timed-out"], expected["timed-out"] = join(writer, "timed-out", "orders", **hasty), new
-        members["earliest"] = join(writer, "earliest", "orders", **{"auto.offset.reset": "earliest"})
+        members["timed-out"], expected["timed-out"] = join(p, "timed-out", "orders", **hasty), new
+        members["earliest"] = join(p, "earliest", "orders", **{"auto.offset.reset": "earliest"})
         members["earliest"].hold()
         members["earliest"].seen.clear()
         expected["earliest"] = old[5:] + new
@@ -91,7 +90,7 @@ def check():
         places = [("accounts", 1), ("alerts", 0), ("rates", 0), ("tail", 0), ("orders", 0)]
         for topic, partition in places:
             write(p.west, topic, new, partition)
-        later = join(p.west, "later", "orders", **{"client.id": "later", "session.timeout.ms": 300000})
+        later = join(p, "later", "orders", **{"client.id": "later", "session.timeout.ms": 300000})
         # Longer than a heartbeat's interval, so that they wake to their dismissal and not to their buffers.
         time.sleep(8)
         for member in members.values():

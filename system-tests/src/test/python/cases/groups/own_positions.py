@@ -7,7 +7,7 @@ import time
 from confluent_kafka import TopicPartition
 
 from lib import Java, main, missing, named, need, pair, read, until, write
-from polling import Polling, finish, stored, writers_listener
+from polling import Polling, finish, stored
 from relays import Relay
 
 
@@ -27,9 +27,9 @@ def check():
         write(p.east, "t", named("lost", 0, 300))
 
         # One fetch gives each of them the whole log.
-        assigned = Polling(writers_listener(p), "assigned", lambda c: c.assign([TopicPartition("t", 0, 0)]), "kept")
+        assigned = Polling(p.clients, "assigned", lambda c: c.assign([TopicPartition("t", 0, 0)]), "kept")
         never = {"enable.auto.commit": False, "auto.offset.reset": "earliest", "session.timeout.ms": 300000}
-        member = Polling(writers_listener(p), "member", lambda c: c.subscribe(["t"]), "kept", **never)
+        member = Polling(p.clients, "member", lambda c: c.subscribe(["t"]), "kept", **never)
         java = Java(p, "java", "Assigned", p.clients, "java")
         until(lambda: assigned.busy and member.busy and java.lines, "their first records", 120)
         p.fail_over()

@@ -73,8 +73,3 @@ def stored(servers, group, topic, partition=0):
 
     until(answers, f"the offsets of {group}")
     return offsets[0]
-
-
-def writers_listener(p):
-    """East's following listener. It names west's too. A client that starts at a cut-off standby may take a minute."""
-    return f"127.0.0.1:{p.layout['clusters']['east']['brokers'][0]['ports']['CLIENTS']}"

@@ -249,7 +249,10 @@ public final class SequenceGaps implements Component {
     }
 
     public static boolean isLibrdkafka(RequestContext client) {
-        String software = client.clientInformation.softwareName();
+        return isLibrdkafka(client.clientInformation.softwareName());
+    }
+
+    public static boolean isLibrdkafka(String software) {
         return software.contains("rdkafka") || software.startsWith("confluent-kafka");
     }
 
