@@ -1,7 +1,7 @@
-# A short offsets shadow opens, and pipelines repeat results
+# A short offsets shadow opened, and pipelines repeated results
 
 IDs: core-3
-State: open
+State: fixed
 Found by: a model testing logs and transactions
 
 ## How it showed
@@ -10,13 +10,20 @@ The standby lost power, and the writer died before it was back. 19 of 60 inputs 
 
 ## Cause
 
-Only the link's own partitions stay closed when they are short of the point. And the shadow's older offset won over a newer one that the coordinator still had.
+Only the link's own partitions stayed closed when they were short of the point. And the shadow's older offset won over a newer one that the coordinator still had.
 
 ## Fix
 
-The newer offset now wins, and the broker logs the shortfall. Where both logs lost the tail, the offset is on no disk of the standby.
-Holding those groups until an operator sets their offsets was not built. The reader cannot yet tell this from a late high watermark, or from a tail that the writer itself dropped, and a wrong hold would stop sound pipelines.
+The newer offset wins. Where both logs lost the tail, the offset is on no disk of the standby, and the coordinator cannot tell which case it is in.
+So a failover notes each group of that shadow which may be a pipeline, and refuses its commits in transactions until a plain commit sets its offsets (`HeldPipelines`).
+A tail that the writer itself dropped does not count, by the rule that the link's own partitions follow (`LostMarks`).
+
+Left over: a group whose every record was in the lost tail is not known, and starts anew. Stopping it would stop every new pipeline of that coordinator.
 
 ## Test
 
-`cases/groups/short_offsets_shadow.py` checks the first, and is expected to fail on the rest.
+`cases/groups/short_offsets_shadow.py`.
+
+## Cost
+
+A pipeline that had lost nothing is stopped too, if it shares the shadow's partition. So it is if that partition's high watermark is over 10 s late at the failover.

@@ -1,30 +1,40 @@
 """Two exactly-once pipelines have handled their inputs, and the recovery point covers them. The standby then loses the
 tail of its offsets shadow, as at a loss of power, and the writer dies. The coordinator of "a" still has the last offset, and
-that of "b" has lost it too. Each input must keep its one result."""
+that of "b" has lost it too. Each input must keep its one result, so "b" is stopped until its offset is set."""
 
 import glob
 import os
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
 
-from lib import QUIET, attempt, main, named, need, pair, read, until, write
+from lib import QUIET, admin, attempt, main, named, need, pair, read, until, write
 from polling import stored
 
 INPUTS = 40
 
 
-def run_pipeline(servers, group):
+def run_pipeline(servers, group, inputs):
+    """Returns the error that stopped it."""
     settings = {"bootstrap.servers": servers, **QUIET}
     consumer = Consumer({**settings, "group.id": group, "enable.auto.commit": False})
     producer = Producer({**settings, "transactional.id": group})
     producer.init_transactions(90)
-    for offset in range(INPUTS):
-        producer.begin_transaction()
-        producer.produce(group, f"v{offset}")
-        done = [TopicPartition("in", 0, offset + 1)]
-        producer.send_offsets_to_transaction(done, consumer.consumer_group_metadata(), 60)
-        producer.commit_transaction(60)
-    consumer.close()
+    try:
+        for offset in inputs:
+            producer.begin_transaction()
+            producer.produce(group, f"v{offset}")
+            done = [TopicPartition("in", 0, offset + 1)]
+            producer.send_offsets_to_transaction(done, consumer.consumer_group_metadata(), 60)
+            producer.commit_transaction(60)
+    except KafkaException as stopped:
+        return stopped.args[0].code()
+    finally:
+        consumer.close()
+
+
+def held(p):
+    problems = p.command("status", p.west)["problems"]
+    return [problem for problem in problems if problem["code"] == "group_behind_results"]
 
 
 def lose_tail(p, topic, group):
@@ -40,7 +50,7 @@ def check():
         write(p.east, "in", named("v", 0, INPUTS))
         p.settle()
         for group in "ab":
-            run_pipeline(p.east, group)
+            run_pipeline(p.east, group, range(INPUTS))
             until(lambda: stored(p.west, group, "in") == INPUTS == len(read(p.west, group)), "the standby has it all")
         p.act("kill", "west")
         p.act("kill", "east")
@@ -51,9 +61,21 @@ def check():
         until(lambda: attempt("failover", "--bootstrap-server", p.west).returncode == 0, "the failover", 120)
 
         need(stored(p.west, "a", "in") == INPUTS, "a short shadow took back an offset that the coordinator had")
-        offset = stored(p.west, "b", "in")
-        need(offset == INPUTS, f"{INPUTS - offset} inputs that have their results will be handled again")
+        error = run_pipeline(p.west, "b", range(stored(p.west, "b", "in"), INPUTS))
+        need(error == KafkaError.POLICY_VIOLATION, f"inputs that have their results were handled again: {error}")
+        until(lambda: held(p), "status names the groups")
+
+        west = admin(p.west)
+        write(p.west, "in", named("v", INPUTS, INPUTS + 1))
+        for group in "ab":
+            place = ConsumerGroupTopicPartitions(group, [TopicPartition("in", 0, INPUTS)])
+            west.alter_consumer_group_offsets([place])[group].result(30)
+            error = run_pipeline(p.west, group, range(stored(p.west, group, "in"), INPUTS + 1))
+            need(error is None, f"{group} is still stopped: {error}")
+            until(lambda: f"v{INPUTS}" in read(p.west, group), "the last result")
+            need(read(p.west, group) == named("v", 0, INPUTS + 1), f"{group} has results twice")
+        until(lambda: not held(p), "status names no group")
         return "each input keeps its one result"
 
 
-main(check, known="will be handled again")
+main(check)

@@ -173,6 +173,7 @@ final class GroupGate {
             return;
         }
         requireWriter(shard, admission);
+        HeldPipelines.judge(shard, request, admission);
         claim(shard, client, request.group(), admission);
         if (shard.cuts() != null) {
             staleCommits.judge(shard, (RequestContext) client, request);

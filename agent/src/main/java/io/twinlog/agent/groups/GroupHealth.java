@@ -10,16 +10,36 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** What a standby's broker tells status and check about a link's groups. */
+/** What a broker tells status and check about a link's groups. */
 final class GroupHealth {
     private static final int MAX_NAMED = 10;
 
     private GroupHealth() {}
 
     static void report(Link link, Collection<Keeper> keepers, Health.Report report) {
-        if (!link.phase().mirrors() || keepers.isEmpty()) {
-            return;
+        if (link.phase().writerSide()) {
+            reportHeld(keepers, report);
+        } else if (link.phase().mirrors() && !keepers.isEmpty()) {
+            reportCopies(keepers, report);
         }
+    }
+
+    private static void reportHeld(Collection<Keeper> keepers, Health.Report report) {
+        Set<String> held = new TreeSet<>();
+        keepers.forEach(keeper -> held.addAll(keeper.heldPipelines()));
+        if (!held.isEmpty()) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "group_behind_results",
+                                    false,
+                                    "A failover may have kept results of these groups and lost their offsets, so they cannot commit in a transaction: "
+                                            + named(held) + ".",
+                                    "Set each one's offsets with kafka-consumer-groups.sh, just past the last input that has a result."));
+        }
+    }
+
+    private static void reportCopies(Collection<Keeper> keepers, Health.Report report) {
         Set<String> live = new TreeSet<>();
         Set<String> unplaced = new TreeSet<>();
         Long oldestMs = 0L;

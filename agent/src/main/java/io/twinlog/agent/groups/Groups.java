@@ -45,6 +45,7 @@ public final class Groups implements Component {
     private static final long SHARE_WAIT_MILLIS = 1000;
     private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
     private static final Duration RESET_PAUSE = Duration.ofSeconds(1);
+    private static final Duration HELD_PAUSE = Duration.ofSeconds(1);
     private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
     private static final long RECONCILE_POLL_MILLIS = 10;
 
@@ -113,6 +114,13 @@ public final class Groups implements Component {
         broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
         broker.threads().repeat("owed-resets", RESET_PAUSE, resets::expire);
         broker.threads().repeat("outdated-notes", LEFTOVER_PAUSE, this::sweepNotes);
+        broker.threads()
+                .repeat(
+                        "held-pipelines",
+                        HELD_PAUSE,
+                        () -> keepers.values().stream()
+                                .filter(keeper -> !keeper.heldPipelines().isEmpty())
+                                .forEach(Keeper::lookUpHeldPipelines));
     }
 
     /** A coordinator that fails is swept the next time. */

@@ -126,7 +126,7 @@ final class Notes {
             case START -> isNeededStart(note, group, retentionMs);
             case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
-            case GUEST, OUTLIVED -> group != null;
+            case GUEST, BEHIND, OUTLIVED -> group != null;
         };
     }
 

@@ -45,7 +45,8 @@ final class Settlement {
     /** Returns the groups that had read lost records. */
     Set<String> run(Link link) {
         readToEnd(link);
-        if (cuts.lossy() && reader.isShortOfPoint(link)) {
+        boolean isShort = cuts.lossy() && reader.isShortOfPoint(link);
+        if (isShort) {
             LOG.warn(
                     "An offsets shadow of link {} ends short of the recovery point, so its groups may repeat committed work",
                     link.name());
@@ -80,6 +81,13 @@ final class Settlement {
                     link.name());
         }
         GroupMark mark = GroupMark.settled(cuts, reader.mark(), System.currentTimeMillis());
+        if (isShort && reader.hasLostTail(link)) {
+            var known = reader.ledger().copy(reader.ledger().names());
+            coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
+                HeldPipelines.hold(shard, known, records);
+                return Done.DONE;
+            }));
+        }
         coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
             StoredOffsets.clampAll(shard, cuts, true, records);
             if (!shard.knowsNotes()) {

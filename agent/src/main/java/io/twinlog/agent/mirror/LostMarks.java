@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Says whether a copy holds its mark in the recovery point. A mark never goes down, but the writer can lose the records below
  * it in an election. The standby then stores the place at which that history ended, and requires only that.
  */
-final class LostMarks {
+public final class LostMarks {
     static final String PREFIX = "lost-marks.";
 
     private final Broker broker;
@@ -38,7 +38,7 @@ final class LostMarks {
 
     private record Index(Object settings, String link, Map<PartitionId, List<Lost>> byPartition) {}
 
-    LostMarks(Broker broker) {
+    public LostMarks(Broker broker) {
         this.broker = broker;
     }
 
@@ -48,10 +48,15 @@ final class LostMarks {
 
     /** The same for another copy of the leader's partition. */
     boolean isHeld(Link link, Leader leader, long start, Position end) {
-        Position mark = mark(link, leader);
+        return isHeld(link, leader.name().topic(), leader.id(), start, end);
+    }
+
+    /** The same for what was read of a partition. */
+    public boolean isHeld(Link link, String topic, PartitionId id, long start, Position end) {
+        Position mark = mark(link, topic, id);
         return mark == null
                 || Lineage.reaches(start, end, mark)
-                || Lineage.reaches(start, end, required(link, leader.id(), mark));
+                || Lineage.reaches(start, end, required(link, id, mark));
     }
 
     /** Null if the point has none. */

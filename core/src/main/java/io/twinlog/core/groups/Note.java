@@ -24,6 +24,8 @@ public record Note(Kind kind, String group, Slot subject) {
         DISMISSED,
         /** It is the other cluster's own group, and nobody has committed in it here. */
         GUEST,
+        /** A failover may have kept results of its transactions, and lost their offsets. */
+        BEHIND,
         /** The writer deleted offsets of this share group, of which this cluster has state from when it last wrote. */
         OUTLIVED;
 
