@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Recent;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMar
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 import org.apache.kafka.network.Request;
@@ -32,11 +34,16 @@ final class MarkerFence {
     /** A coordinator retries at once, so a refusal that may pass is made to take a while. */
     private static final Duration PAUSE = Duration.ofMillis(100);
 
+    private static final int MAX_SENDERS = 10_000;
+
     private final Broker broker;
     private final Loop loop;
     private final Set<Request> paused = Collections.newSetFromMap(Collections.synchronizedMap(new WeakHashMap<>()));
     private final Map<Request, Map<Long, Map<TopicPartition, Errors>>> refusals =
             Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** By coordinator, the connection of its last request. */
+    private final Recent<String, String> connections = new Recent<>(MAX_SENDERS);
 
     MarkerFence(Broker broker) {
         this.broker = broker;
@@ -51,6 +58,10 @@ final class MarkerFence {
 
     private boolean intercept(Request request) {
         LinkView view = broker.view();
+        if (mayBeOvertaken(request) && !view.links().isEmpty()) {
+            broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
+            return true;
+        }
         List<WritableTxnMarker> markers =
                 request.body(WriteTxnMarkersRequest.class).data().markers();
         Map<Long, Map<TopicPartition, Errors>> refused = new HashMap<>();
@@ -79,6 +90,21 @@ final class MarkerFence {
                 marker, refused.getOrDefault(marker.producerId(), Map.of()).keySet()));
         refusals.put(request, refused);
         return false;
+    }
+
+    /**
+     * A coordinator sends one request at a time, and gives it up only with its connection. If the network delivers that
+     * one after its retry, a version 1 marker ends the producer's next transaction. So a change of connection costs a
+     * retry, which only a live one can bring.
+     */
+    private boolean mayBeOvertaken(Request request) {
+        if (!isFromCoordinator(request)) {
+            return false;
+        }
+        RequestContext context = request.context();
+        String last = connections.put(
+                context.listenerName() + " " + context.principal() + " " + context.clientId(), context.connectionId());
+        return last != null && !last.equals(context.connectionId());
     }
 
     private static boolean isFromCoordinator(Request request) {
