@@ -57,17 +57,21 @@ final class LeaderCalls {
         Openings openings = broker.service(Openings.class);
         Map<PartitionId, LedLog> logs = new HashMap<>();
         Map<PartitionId, Long> ends = new HashMap<>();
+        Map<PartitionId, Long> limits = new HashMap<>();
         for (Led led : call.partitions()) {
             LedLog log = LedLog.find(broker, layout, led);
             if (log != null && (Layout.isLog(led.partition()) || openings.isOpen(link, log.partition()))) {
                 logs.put(led.partition(), log);
                 ends.put(led.partition(), call.last() ? log.log().logEndOffset() : 0);
+                limits.put(
+                        led.partition(),
+                        led.since() == null ? Long.MAX_VALUE : led.since().offset());
             }
         }
         Map<PartitionId, Mark> marks = new HashMap<>();
         Poll.until(call.last() ? FINAL_REPLICATION_LIMIT : Duration.ZERO, () -> {
             logs.forEach((partition, log) -> {
-                Mark mark = log.mark();
+                Mark mark = log.markUpTo(limits.getOrDefault(partition, Long.MAX_VALUE));
                 if (mark != null && mark.offset() >= ends.getOrDefault(partition, 0L)) {
                     marks.put(partition, mark);
                 }

@@ -37,11 +37,17 @@ record LedLog(Partition partition, UnifiedLog log) {
     /** Marks the high watermark, which the standby can reach even if the log's tail is never replicated. */
     @Nullable
     Mark mark() {
+        return markUpTo(Long.MAX_VALUE);
+    }
+
+    /** The same, or an earlier offset. */
+    @Nullable
+    Mark markUpTo(long limit) {
         if (!isSettled()) {
             return null;
         }
         long stable = log.lastStableOffset();
-        long offset = log.highWatermark();
+        long offset = Math.min(limit, log.highWatermark());
         if (offset == 0) {
             return Mark.START;
         }
@@ -51,6 +57,6 @@ record LedLog(Partition partition, UnifiedLog log) {
         int epoch = log.leaderEpochCache()
                 .epochForOffset(Math.max(offset - 1, start))
                 .orElse(offset > start ? -1 : partition.getLeaderEpoch());
-        return new Mark(offset, epoch, stable);
+        return new Mark(offset, epoch, Math.min(stable, offset));
     }
 }

@@ -291,6 +291,11 @@ final class StandbyPoints {
         }
 
         @Override
+        public void lastEpochs(long askedAtNanos, Map<PartitionId, Integer> epochs) {
+            points.noteEpochs(askedAtNanos, epochs);
+        }
+
+        @Override
         public @Nullable Long commitsKeptUntilNanos() {
             return points.keptUntilNanos();
         }

@@ -64,6 +64,9 @@ public final class BeatFollower {
         /** Tells the recovery point where the transaction logs ended; null if that is not known. */
         void transactionLogs(long askedAtNanos, @Nullable LogEnds ends);
 
+        /** Tells it the epoch of each partition's last record, where that is known. The map changes only with the next call. */
+        void lastEpochs(long askedAtNanos, Map<PartitionId, Integer> epochs);
+
         /** The loop's time before which the recovery point keeps every acknowledged commit; null if not known. */
         @Nullable
         Long commitsKeptUntilNanos();
@@ -92,6 +95,7 @@ public final class BeatFollower {
     private final Causes causes;
     private final Received received = new Received();
     private final Map<PartitionId, Extent> transactionLogs = new HashMap<>();
+    private final Map<PartitionId, Integer> lastEpochs = new HashMap<>();
     private final Map<Integer, Long> numbers = new HashMap<>();
     private final Set<Integer> asking = new HashSet<>();
     private final CompletableFuture<Done> established = new CompletableFuture<>();
@@ -209,7 +213,10 @@ public final class BeatFollower {
             if (Layout.isLog(partition, Shadow.TRANSACTIONS)) {
                 transactionLogs.put(partition, extent);
             }
+            lastEpochs.compute(partition, (same, before) -> extent.isKnown() ? extent.leaderEpoch() : null);
         });
+        gone.forEach(lastEpochs::remove);
+        around.lastEpochs(startNanos + asked, lastEpochs);
         Map<PartitionId, Mark> marks = new HashMap<>();
         transactionLogs.forEach((log, extent) -> marks.put(log, extent.mark()));
         long commitMs = beat.reports().values().stream()

@@ -15,7 +15,7 @@ import java.util.Set;
  *
  * @param members the partitions and {@link Lanes lanes} that they wrote; a partition that the round could not mark
  *     leaves the bundle open until a later one does
- * @param inputs how far they had read other partitions; the epochs are not known
+ * @param inputs how far they had read other partitions; release 0.3.0 gives no epochs
  * @param stuck whether one of them has yet to write all its markers
  */
 public record Bundle(Set<PartitionId> members, Positions inputs, boolean stuck) {
@@ -30,6 +30,12 @@ public record Bundle(Set<PartitionId> members, Positions inputs, boolean stuck) 
     }
 
     static Position further(Position one, Position other) {
-        return one.offset() >= other.offset() ? one : other;
+        boolean sameEpoch = one.leaderEpoch() == other.leaderEpoch();
+        return (sameEpoch ? one.offset() >= other.offset() : one.leaderEpoch() > other.leaderEpoch()) ? one : other;
+    }
+
+    /** By its offset alone, a copy that has yet to hear of an unclean election would seem to hold what was read since. */
+    static boolean holds(Position copy, Position read) {
+        return copy.offset() >= read.offset() && copy.leaderEpoch() >= read.leaderEpoch();
     }
 }

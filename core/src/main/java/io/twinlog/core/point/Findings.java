@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Findings {
     final Map<PartitionId, Mark> required = new HashMap<>();
     final Map<PartitionId, Mark> optional = new HashMap<>();
+    /** In each input's partition, the last record that any transaction has read. */
+    final Map<PartitionId, Mark> read = new HashMap<>();
+
     long inFlightMs;
     private final List<Commit> completed = new ArrayList<>();
     private final List<Input> inputs = new ArrayList<>();
@@ -77,6 +80,28 @@ final class Findings {
         return completed.stream().flatMap(commit -> commit.partitionsIn(layout)).collect(Collectors.toSet());
     }
 
+    /** How far transactions have read each partition. */
+    Map<PartitionId, Mark> inputEnds(Layout layout) {
+        Map<PartitionId, Mark> ends = new HashMap<>();
+        for (Input input : inputs) {
+            PartitionId partition = layout.find(input.topic(), input.partition());
+            if (partition != null) {
+                ends.merge(partition, new Mark(Math.max(0, input.offset()), -1, 0), Mark::max);
+            }
+        }
+        return ends;
+    }
+
+    /** Where no leader has told the epoch, only a record of the present one will do, or a later round's mark. */
+    private Position position(Layout layout, PartitionId partition, Input input) {
+        Mark mark = read.get(partition);
+        Layout.Leader leader = layout.leader(partition);
+        if (mark != null) {
+            return mark.position();
+        }
+        return new Position(input.offset(), leader == null || input.offset() <= 0 ? -1 : leader.leaderEpoch());
+    }
+
     PointDelta delta(
             Layout layout, Set<PartitionId> gone, long heldMs, Map<String, Long> stagesMs, @Nullable Marks epochs) {
         if (whole) {
@@ -94,7 +119,7 @@ final class Findings {
             if (partition != null) {
                 PartitionId lane = Lanes.of(new PartitionId(Shadow.OFFSETS.pointId(), input.log()), input.producerId());
                 each.add(new Bundle(
-                        Set.of(lane), new Positions(Map.of(partition, new Position(input.offset(), -1))), false));
+                        Set.of(lane), new Positions(Map.of(partition, position(layout, partition, input))), false));
             }
         }
         List<Bundle> bundles =

@@ -65,7 +65,7 @@ final class PendingBundle {
         }
         pending.reads.addAll(bundle.inputs().byPartition().keySet());
         bundle.inputs().byPartition().forEach((partition, read) -> {
-            if (pending.marks.getOrDefault(partition, Mark.START).offset() < read.offset()) {
+            if (!Bundle.holds(pending.marks.getOrDefault(partition, Mark.START).position(), read)) {
                 pending.missingInputs.put(partition, read);
                 pending.readIn.put(partition, sinceNanos);
             }

@@ -1,6 +1,7 @@
 package io.twinlog.core.point;
 
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.point.PointCalls.Target;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -144,9 +145,8 @@ final class PendingPoints {
      * because the writer lost it in an unclean election, or because a group committed an offset beyond the log.
      */
     void reached(Set<Target> targets) {
-        Map<PartitionId, Long> offsets = new HashMap<>();
-        targets.forEach(
-                target -> offsets.merge(target.partition(), target.position().offset(), Math::max));
+        Map<PartitionId, Position> copies = new HashMap<>();
+        targets.forEach(target -> copies.merge(target.partition(), target.position(), Bundle::further));
         Map<PartitionId, Mark> settled = new HashMap<>();
         Map<PartitionId, Long> settledBy = new HashMap<>();
         List<PendingBundle> newestFirst = all();
@@ -155,7 +155,8 @@ final class PendingPoints {
             bundle.missingInputs
                     .entrySet()
                     .removeIf(input -> bundle.wasReadBefore(input.getKey(), settledBy.get(input.getKey()))
-                            || input.getValue().offset() <= offsets.getOrDefault(input.getKey(), -1L));
+                            || (copies.containsKey(input.getKey())
+                                    && Bundle.holds(copies.get(input.getKey()), input.getValue())));
             bundle.missing.removeIf(partition -> {
                 Mark mark = Objects.requireNonNull(bundle.marks.get(partition));
                 if (targets.contains(new Target(partition, mark.position()))) {

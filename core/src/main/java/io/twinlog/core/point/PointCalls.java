@@ -33,7 +33,8 @@ public interface PointCalls {
     /**
      * A partition that the receiver must lead in exactly this epoch.
      *
-     * @param since for a coordinator's log, where to read it from; null not to read it
+     * @param since for a coordinator's log, where to read it from; null not to read it. In {@link NoteMarks}, an offset
+     *     that the mark need not pass
      */
     record Led(
             PartitionId partition,

@@ -42,6 +42,7 @@ final class PointFinder {
     private final Standby standby;
     private final PointAge pointAge;
     private final Clearances clearances = new Clearances();
+    private final InputEpochs inputEpochs;
     private final Set<Integer> asking = new HashSet<>();
     /** Partitions that the sweep could not read on in. */
     private final Set<PartitionId> unswept = new HashSet<>();
@@ -59,11 +60,16 @@ final class PointFinder {
     PointFinder(Standby standby, PointAge pointAge) {
         this.pointAge = pointAge;
         this.standby = standby;
+        this.inputEpochs = new InputEpochs(standby.loop()::nanos);
         this.slicedAtNanos = standby.loop().nanos();
     }
 
     Clearances clearances() {
         return clearances;
+    }
+
+    InputEpochs inputEpochs() {
+        return inputEpochs;
     }
 
     /** Where commits wait for a round. */
@@ -280,7 +286,8 @@ final class PointFinder {
         }
 
         private CompletableFuture<Void> select() {
-            Selection selection = new Selection(layout, stretches);
+            inputEpochs.nextPass();
+            Selection selection = new Selection(layout, stretches, inputEpochs);
             Map<PartitionId, Mark> marks = selection.marks();
             Map<PartitionId, Mark> behind = selection.behind();
             measureKnot(selection, !asking.isEmpty());

@@ -117,6 +117,11 @@ public final class PointFollower {
         pointAge.add(askedAtNanos, ends);
     }
 
+    /** Takes in the epoch of each partition's last record on the writer, as a complete beat found it. */
+    public void noteEpochs(long askedAtNanos, Map<PartitionId, Integer> lastEpochs) {
+        finder.inputEpochs().add(askedAtNanos, lastEpochs);
+    }
+
     /** The time before which the stored point keeps every acknowledged commit; null if that is not known. */
     public @Nullable Long keptUntilNanos() {
         PointKeeper.Freshness known = freshness();

@@ -141,6 +141,7 @@ public final class Round {
     /** The confirmed layout; empty if the inputs cannot be told, and the point has to be whole. */
     private CompletableFuture<Optional<Layout>> check() {
         return listInputs()
+                .thenCompose(known -> noteInputs().thenApply(noted -> known))
                 .thenCombine(
                         writer.confirmedLayout(),
                         (known, now) -> Optional.of(now).filter(any -> known));
@@ -151,6 +152,7 @@ public final class Round {
                 partitions.stream()
                         .filter(partition -> !found.isWhole() && !Layout.isLog(partition, Shadow.TRANSACTIONS))
                         .toList(),
+                Map.of(),
                 OPTIONAL_LIMIT,
                 found.optional);
     }
@@ -211,14 +213,17 @@ public final class Round {
                         limit))
                 .thenAccept(found::addCommits)
                 .thenRun(() -> stages.ended("land"))
-                .thenCompose(held -> stages.time("mark", note(toNote(layout), limit, found.required)));
+                .thenCompose(held -> stages.time("mark", note(toNote(layout), Map.of(), limit, found.required)));
     }
 
     /** Leaves out the partitions whose leaders do not answer. */
     private CompletableFuture<Void> note(
-            Collection<PartitionId> partitions, Duration limit, Map<PartitionId, Mark> into) {
+            Collection<PartitionId> partitions,
+            Map<PartitionId, Mark> noFurther,
+            Duration limit,
+            Map<PartitionId, Mark> into) {
         List<CompletableFuture<Marks>> calls = new ArrayList<>();
-        byLeader(partitions.stream().filter(this::isLed).toList(), partition -> null)
+        byLeader(partitions.stream().filter(this::isLed).toList(), noFurther::get)
                 .forEach((broker, mine) -> calls.add(
                         call(broker, new NoteMarks(link, mine, last), limit).exceptionally(failure -> Marks.NONE)));
         return Futures.all(calls).thenAccept(all -> all.forEach(marks -> into.putAll(marks.byPartition())));
@@ -236,9 +241,16 @@ public final class Round {
                 .thenApply(found::addInputs);
     }
 
+    /** Asks the leaders for the epochs of what was read, which consumers need not commit. */
+    private CompletableFuture<Void> noteInputs() {
+        Map<PartitionId, Mark> ends = found.inputEnds(layout);
+        return note(ends.keySet(), ends, OPTIONAL_LIMIT, found.read);
+    }
+
     /** Judged by the confirmed layout, so that a topic that was created or replaced meanwhile counts too. */
     private PointDelta confirm(Layout now, Set<PartitionId> asked) {
         found.required.keySet().removeIf(partition -> !sameLeader(now, partition));
+        found.read.keySet().removeIf(partition -> !sameLeader(now, partition));
         Set<PartitionId> needed = new HashSet<>(toNote(now));
         needed.addAll(now.logs(Shadow.TRANSACTIONS));
         for (PartitionId partition : needed) {

@@ -56,6 +56,7 @@ final class Selection {
 
     private final Layout layout;
     private final Map<PartitionId, Stretch> stretches;
+    private final InputEpochs epochs;
     /** By partition or lane, in the order of the log. */
     private final Map<PartitionId, List<Slot>> chains = new LinkedHashMap<>();
 
@@ -64,8 +65,9 @@ final class Selection {
     private final Set<PartitionId> doubtful = new HashSet<>();
 
     /** @param stretches from one point; of the coordinators' logs, without the entries that their lanes have passed */
-    Selection(Layout layout, Map<PartitionId, Stretch> stretches) {
+    Selection(Layout layout, Map<PartitionId, Stretch> stretches, InputEpochs epochs) {
         this.layout = layout;
+        this.epochs = epochs;
         this.stretches = stretches;
         List<Slot> commits = new ArrayList<>();
         List<Slot> inputs = new ArrayList<>();
@@ -153,7 +155,7 @@ final class Selection {
         return awaited;
     }
 
-    /** Where a marker is not of the commit that the count gives it, or an input is of an epoch that no round has seen. */
+    /** Where a marker is not of the commit that the count gives it, or an input is of an epoch that has not been read. */
     Set<PartitionId> doubtful() {
         return doubtful;
     }
@@ -187,12 +189,9 @@ final class Selection {
         Input input = Objects.requireNonNull(slot.entry.input());
         PartitionId partition = layout.find(input.topic(), input.partition());
         Stretch read = partition == null ? null : stretches.get(partition);
-        // After an unclean election the offset may name other records than those that are here.
-        boolean elected = read != null && input.leaderEpoch() > read.clearedEpoch();
-        if (elected) {
-            doubtful.add(partition);
-        }
-        if (read == null || elected || read.end().stableOffset() < input.offset()) {
+        if (read == null
+                || !isOfThisHistory(slot.owner.place, input, read)
+                || read.end().stableOffset() < input.offset()) {
             await(slot.owner, input.topic(), partition);
             return;
         }
@@ -200,6 +199,20 @@ final class Selection {
                 .filter(marker -> marker.entry.before().stableOffset() < input.offset())
                 .reduce((earlier, later) -> later)
                 .ifPresent(marker -> marker.owner.followers.add(slot.owner));
+    }
+
+    /** After an unclean election the offset may name other records than those that are here. */
+    private boolean isOfThisHistory(Place place, Input input, Stretch read) {
+        int here = read.end().leaderEpoch();
+        // A consumer may also name the epoch of a leader that has written nothing.
+        if (input.leaderEpoch() >= 0 && input.leaderEpoch() <= here) {
+            return true;
+        }
+        Integer last = epochs.atMost(place, read.partition());
+        if (last != null && last > here) {
+            doubtful.add(read.partition());
+        }
+        return last != null && last <= here;
     }
 
     /** A linked topic that is not here may be too new to be. */

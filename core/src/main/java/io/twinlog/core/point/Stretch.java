@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What the standby has replicated of one partition beyond its mark.
  *
  * @param end where the reading stopped; its stable offset leaves out the transactions of the entries
- * @param clearedEpoch the last of the writer's epochs that could be read
+ * @param clearedEpoch the last of the writer's epochs that could be read, for a driver of release 0.3.0
  * @param barred whether it stopped at something that only a round can get past
  */
 public record Stretch(PartitionId partition, List<Entry> entries, Mark end, int clearedEpoch, boolean barred) {

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,9 +35,12 @@ class PointSimulationTest {
     @ParameterizedTest
     @EnumSource(value = Weakening.class, mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void noticesWhenARuleIsWeakened(Weakening weakening) {
+        List<Weather> weathers = weakening == Weakening.INPUT_BY_OFFSET || weakening == Weakening.FINDER_INPUT_BY_OFFSET
+                ? List.of(Weather.LOSSY_INPUT)
+                : List.of(Weather.STORMY, Weather.CHANGEABLE);
         boolean noticed = LongStream.range(0, SEEDS_TO_FIND_A_FAULT)
                 .parallel()
-                .anyMatch(seed -> Stream.of(Weather.STORMY, Weather.CHANGEABLE)
+                .anyMatch(seed -> weathers.stream()
                         .flatMap(weather -> Simulation.trial(seed, weakening, weather).stream())
                         .anyMatch(promise -> !promise.contains("never caught up")));
 

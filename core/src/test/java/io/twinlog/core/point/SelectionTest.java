@@ -20,6 +20,7 @@ class SelectionTest {
     private static final PartitionId OFFSETS = new PartitionId(Shadow.OFFSETS.pointId(), 0);
     private static final PartitionId LOG = new PartitionId(Shadow.TRANSACTIONS.pointId(), 0);
     private static final int END = 100;
+    private static final long SEEN_NANOS = 10;
 
     private final SimClock clock = new SimClock(1);
     private final Layout layout = SimLayout.of(
@@ -29,12 +30,13 @@ class SelectionTest {
                     new SimLog(clock, Shadow.OFFSETS.sourceTopic(), OFFSETS),
                     new SimLog(clock, "transactions", LOG)),
             log -> new Layout.Leader(0, 0));
+    private final InputEpochs epochs = new InputEpochs(() -> SEEN_NANOS);
     private final Map<PartitionId, Stretch> stretches = new HashMap<>();
 
     @Test
     void leavesOutACommitThatReadPastATransactionWhoseMarkerHasNotArrived() {
         arrived(LOG, END, commit(5, 7, Map.of("linked", List.of(1), Shadow.OFFSETS.sourceTopic(), List.of(0))));
-        arrived(OFFSETS, END, new Entry(at(3), 7, 0, null, new Input(0, 7, "linked", 0, 41, -1)), marker(4, 7, 0));
+        arrived(OFFSETS, END, new Entry(at(3), 7, 0, null, new Input(0, 7, "linked", 0, 41, 0)), marker(4, 7, 0));
         arrived(SECOND, END, marker(20, 7, 0));
 
         arrived(FIRST, 40);
@@ -48,11 +50,27 @@ class SelectionTest {
     void doubtsAnInputThatWasReadAfterAnElection() {
         arrived(OFFSETS, END, new Entry(at(3), 7, 0, null, new Input(0, 7, "linked", 0, 41, 1)));
         arrived(FIRST, END);
+        epochs.add(SEEN_NANOS + 1, Map.of(FIRST, 1));
 
         Selection selection = select();
 
         assertThat(selection.keepsAny()).isFalse();
         assertThat(selection.doubtful()).containsExactly(FIRST);
+    }
+
+    @Test
+    void believesAnInputWithoutAnEpochOnlyOnceALaterBeatShowsNoElection() {
+        arrived(OFFSETS, END, new Entry(at(3), 7, 0, null, new Input(0, 7, "linked", 0, 41, -1)));
+        arrived(FIRST, END);
+
+        epochs.add(SEEN_NANOS - 1, Map.of(FIRST, 0));
+        assertThat(select().keepsAny()).isFalse();
+
+        epochs.add(SEEN_NANOS + 1, Map.of(FIRST, 1));
+        assertThat(select().keepsAny()).isFalse();
+
+        epochs.add(SEEN_NANOS + 1, Map.of(FIRST, 0));
+        assertThat(select().keepsAny()).isTrue();
     }
 
     @Test
@@ -78,7 +96,7 @@ class SelectionTest {
     }
 
     private Selection select() {
-        return new Selection(layout, stretches);
+        return new Selection(layout, stretches, epochs);
     }
 
     private void arrived(PartitionId partition, long stableOffset, Entry... entries) {

@@ -9,6 +9,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.point.PointCalls.AwaitMarks;
 import io.twinlog.core.point.PointCalls.Reached;
@@ -16,6 +17,7 @@ import io.twinlog.core.point.PointCalls.TakePoint;
 import io.twinlog.core.point.PointCalls.Target;
 import io.twinlog.core.store.Json;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -127,13 +129,20 @@ final class SimStandby {
         /** The part of the stream of positions that the point uses. */
         private void beat() {
             long asked = clock.nanos();
-            clock.<PointCalls.LogEnds>call(ONE_WAY_MS, Duration.ofSeconds(3), writer::logEnds)
+            Map<PartitionId, Integer> epochs = new HashMap<>();
+            clock.<PointCalls.LogEnds>call(ONE_WAY_MS, Duration.ofSeconds(3), () -> {
+                        epochs.putAll(writer.lastEpochs());
+                        return writer.logEnds();
+                    })
                     .whenCompleteAsync(
                             (ends, failure) -> {
                                 if (!retired) {
                                     clock.schedule(
                                             PointFinder.BUSY_INTERVAL.minusNanos(clock.nanos() - asked), this::beat);
                                     follower.measure(asked, ends);
+                                    if (failure == null) {
+                                        follower.noteEpochs(asked, epochs);
+                                    }
                                 }
                             },
                             clock);

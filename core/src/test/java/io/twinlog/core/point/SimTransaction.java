@@ -20,6 +20,9 @@ final class SimTransaction {
 
     private final Map<SimLog, Integer> inputEpochs = new HashMap<>();
 
+    /** The last record that it read of each input. */
+    final Map<SimLog, SimLog.Entry> lastRead = new HashMap<>();
+
     boolean written;
     /** Whether the writer's own unclean election took a part of it. */
     boolean damaged;
@@ -36,6 +39,11 @@ final class SimTransaction {
         this.reads = reads;
         this.inputs = inputs;
         inputs.forEach((log, offset) -> inputEpochs.put(log, log.markAt(offset).leaderEpoch()));
+        inputs.forEach((log, offset) -> lastRead.put(log, offset == 0 ? null : log.entries.get(offset - 1)));
+    }
+
+    void omitEpochs() {
+        inputEpochs.clear();
     }
 
     List<PointCalls.Input> committedOffsets() {

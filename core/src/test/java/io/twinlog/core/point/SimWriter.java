@@ -62,6 +62,9 @@ final class SimWriter {
     /** If not, every point is a round's. */
     boolean upToDate = true;
 
+    /** Whether some producers commit offsets without a leader epoch. */
+    boolean omitsEpochs;
+
     int holds;
 
     private final List<MarkerGate<SimTransaction>> gates = new ArrayList<>();
@@ -150,6 +153,19 @@ final class SimWriter {
         return Round.logEnds(driver(), LINK, clock.uuid());
     }
 
+    /** What a beat tells of the leaders that are settled. */
+    Map<PartitionId, Integer> lastEpochs() {
+        Map<PartitionId, Integer> epochs = new HashMap<>();
+        all.stream()
+                .filter(log -> log.leader >= 0 && !log.offline && log.isSettled())
+                .forEach(log -> epochs.put(
+                        log.id,
+                        weakening == Weakening.FINDER_INPUT_BY_OFFSET
+                                ? -1
+                                : log.markAt(log.highWatermark).leaderEpoch()));
+        return epochs;
+    }
+
     private Round.Writer driver() {
         SimLayout known = driversLayout;
         return new Round.Writer() {
@@ -219,6 +235,9 @@ final class SimWriter {
         Map<SimLog, Integer> inputs = consumes ? Map.of(input, input.highWatermark, source, position) : Map.of();
         SimTransaction transaction =
                 new SimTransaction(producer, clock.random.nextInt(7) > 0, partitions, reads, inputs);
+        if (omitsEpochs && producer % 2 == 0) {
+            transaction.omitEpochs();
+        }
         active.put(producer, transaction);
         Set<SimLog> unwritten = new HashSet<>(partitions);
         partitions.forEach(partition -> partition.write(Kind.DATA, transaction, () -> true, () -> {
@@ -283,7 +302,7 @@ final class SimWriter {
                     unbroken || weakening == Weakening.HOLD_UNCONFIRMED || weakening == Weakening.NO_HOLD));
         }
         return CompletableFuture.completedFuture(
-                call instanceof NoteMarks note ? marks(note.partitions()) : inputs(((ListInputs) call).logs()));
+                call instanceof NoteMarks note ? noted(note.partitions()) : inputs(((ListInputs) call).logs()));
     }
 
     private void requireLoaded(List<Led> logs) {
@@ -332,6 +351,20 @@ final class SimWriter {
                 gate.patience().toMillis(),
                 busy,
                 gate.inFlightMs(LINK.id()));
+    }
+
+    private Marks noted(List<Led> partitions) {
+        Map<PartitionId, Mark> marks = new HashMap<>(marks(partitions).byPartition());
+        for (Led led : partitions) {
+            SimLog log = log(led.partition());
+            Mark limit = led.since();
+            if (limit != null && weakening == Weakening.INPUT_BY_OFFSET) {
+                marks.put(log.id, limit);
+            } else if (limit != null && led.leaderEpoch() == log.epoch) {
+                marks.computeIfPresent(log.id, (id, end) -> log.markAt((int) Math.min(limit.offset(), end.offset())));
+            }
+        }
+        return new Marks(marks);
     }
 
     private Marks marks(List<Led> partitions) {

@@ -39,7 +39,9 @@ final class Simulation {
         /** The standby finds most points by itself. */
         CHANGEABLE(4000),
         /** The writer is of the release that only took rounds. */
-        OLD_WRITER(500);
+        OLD_WRITER(500),
+        /** As changeable, but the input also loses records unheard of, and offsets may come without an epoch. */
+        LOSSY_INPUT(4000);
 
         final int faultWithinMs;
 
@@ -59,6 +61,10 @@ final class Simulation {
         clock.faulty = true;
         simulation.writer.mingling = clock.any(List.of(0.0, 0.02, 0.2, 1.0));
         clock.repeatWithin(weather.faultWithinMs, () -> simulation.injectFault(unclean));
+        if (weather == Weather.LOSSY_INPUT) {
+            simulation.writer.omitsEpochs = true;
+            clock.repeatWithin(4000, simulation::loseInput);
+        }
         Optional<String> broken = simulation.run(Duration.ofSeconds(10));
         clock.faulty = false;
         simulation.writer.producing = false;
@@ -110,6 +116,25 @@ final class Simulation {
         }
     }
 
+    private void loseInput() {
+        if (clock.faulty) {
+            writer.input.mirrorStopped = true;
+            clock.within(3000, () -> writer.input.mirrorStopped = false);
+            writer.elect(writer.input, true);
+        }
+    }
+
+    /** What the writer itself has discarded, no point can keep. */
+    private boolean lacksItsInput(SimTransaction transaction) {
+        SimLog input = writer.input;
+        int last = transaction.inputs.getOrDefault(input, 0) - 1;
+        SimLog.Entry read = transaction.lastRead.get(input);
+        return last >= 0
+                && last < input.entries.size()
+                && input.entries.get(last) == read
+                && (last >= input.copy.size() || input.copy.get(last) != read);
+    }
+
     private Optional<String> notConverged() {
         Set<SimTransaction> survivors = survivors();
         boolean converged = !writer.committed.isEmpty()
@@ -147,7 +172,7 @@ final class Simulation {
                 .anyMatch(read -> !read.damaged && !survivors.contains(read))) {
             return Optional.of("kept a transaction that read a lost one");
         }
-        if (sound.stream().anyMatch(each -> each.inputs.getOrDefault(writer.input, 0) > writer.input.copy.size())) {
+        if (sound.stream().anyMatch(this::lacksItsInput)) {
             return Optional.of("kept a transaction whose input was lost");
         }
         if (seenByReaders.stream().anyMatch(each -> !each.damaged && !survivors.contains(each))) {

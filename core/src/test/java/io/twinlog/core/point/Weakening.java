@@ -31,6 +31,10 @@ enum Weakening {
     INPUTS_IGNORED,
     /** The same, when the standby finds a point by itself. */
     FINDER_IGNORES_INPUTS,
+    /** Leaders tell a round no epoch for what was read, and the input's elects uncleanly. */
+    INPUT_BY_OFFSET,
+    /** The same of beats, when the standby finds a point by itself. */
+    FINDER_INPUT_BY_OFFSET,
     /** A marker that ends no data is counted like any other. */
     REPEATED_MARKER_COUNTED,
     /** The standby counts markers on past an election, and the writer elects uncleanly. */
