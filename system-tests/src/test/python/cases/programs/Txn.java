@@ -27,6 +27,7 @@ public class Txn {
                     case "send" ->
                         p.send(new ProducerRecord<>(w[2], w.length > 4 ? Integer.parseInt(w[4]) : 0, null, w[3]))
                                 .get();
+                    case "queue" -> p.send(new ProducerRecord<>(w[2], 0, null, w[3]));
                     case "commit" -> p.commitTransaction();
                     case "abort" -> p.abortTransaction();
                     default -> throw new IllegalArgumentException(line);

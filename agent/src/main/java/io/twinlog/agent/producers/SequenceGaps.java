@@ -74,6 +74,9 @@ public final class SequenceGaps implements Component {
     /** The batches of unknown Java producers that were refused once, to see whether they come first. */
     private final Recent<Batch, Boolean> deferred = new Recent<>(MAX_REMEMBERED);
 
+    /** The lowest batch beyond each gap that a transaction has begun with. */
+    private final Recent<Gap, Start> refusedStarts = new Recent<>(MAX_REMEMBERED);
+
     private final Overtaking<Gap> overtaking = new Overtaking<>(MAX_REMEMBERED);
 
     /** By producer ID, the other clients' transactional writes. Another thread appends them, once they are verified. */
@@ -82,6 +85,9 @@ public final class SequenceGaps implements Component {
     private volatile long promotedNanos = System.nanoTime();
 
     private record Lane(String connection, TopicPartition partition) {}
+
+    /** @param lastTimestamp of the producer in the log, which only a marker changes while the gap lasts */
+    private record Start(int sequence, long lastTimestamp) {}
 
     private record Gap(TopicPartition partition, int leaderEpoch, long producerId, short epoch, long lastOffset) {
         int band() {
@@ -143,7 +149,8 @@ public final class SequenceGaps implements Component {
         return !begun
                 && verification != null
                 && !verification.supportsEpochBump()
-                && gaps.mayBegin(link, batch, unknown, other);
+                && (gaps.mayBegin(link, batch, unknown, other)
+                        || (place == Place.AHEAD && gaps.returnsAfterAbort(batch, last.lastTimestamp())));
     }
 
     /** What a cut owes producers outlasts the link, and so does the band of the partition's leader epochs. */
@@ -177,6 +184,20 @@ public final class SequenceGaps implements Component {
             throw earlierFirst();
         }
         return false;
+    }
+
+    /**
+     * An unclean election leaves a gap that fails the transaction. Java's producer takes no new epoch if that happens
+     * inside its commit, and would then begin every transaction with the same refused number. Once this leader has seen
+     * the refused one end, nothing that is missing can be of the next.
+     */
+    private boolean returnsAfterAbort(Batch batch, long lastTimestamp) {
+        Start before = refusedStarts.get(batch.gap());
+        if (before == null || Sequences.isBefore(batch.firstSequence(), before.sequence())) {
+            refusedStarts.put(batch.gap(), new Start(batch.firstSequence(), lastTimestamp));
+            return false;
+        }
+        return before.sequence() == batch.firstSequence() && before.lastTimestamp() != lastTimestamp;
     }
 
     private boolean mayCross(@Nullable Link link, Batch batch, boolean unknown) {

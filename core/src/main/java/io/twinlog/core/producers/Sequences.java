@@ -19,7 +19,7 @@ public final class Sequences {
 
     private Sequences() {}
 
-    static boolean isBefore(int sequence, int other) {
+    public static boolean isBefore(int sequence, int other) {
         return ((sequence - other) & Integer.MAX_VALUE) >= HALF_THE_CIRCLE;
     }
 
