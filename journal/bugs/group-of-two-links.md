@@ -14,8 +14,13 @@ Only the gate knew that the first link by name has the group. Both links copied 
 
 ## Fix
 
-The coordinators ask `LinkView.linkOfGroup` too. A link that is made or altered can still take a group from another, with no guard.
+`Links.ofGroup` is the one rule, for the coordinators, following listeners, group settings and ACLs that name the group. `link create` and `link alter`
+list the groups of each link that sorts later, and refuse to take one. A group whose coordinator is offline, or that begins during the command, is not seen.
 
 ## Test
 
-`cases/groups/groups_across_links.py`.
+`cases/groups/groups_across_links.py`; `AccessPlanTest` for settings.
+
+## Cost
+
+A group that used the listener of the link which does not have it must move to the other's. In mid-upgrade, a link that sorts before another cannot be made or have its groups changed.

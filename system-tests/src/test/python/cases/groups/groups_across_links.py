@@ -1,21 +1,42 @@
 """Groups read a topic of the link "us", whose mirror is behind when east dies. Its failover comes last. After the rejoin and
 the failback no offset may lie past its cut, whether the group is in another link or in none. And a group whose name both
-links match belongs to "eu", so its commits must stand while "us" has the other writer."""
+links match belongs to "eu", so its commits must stand while "us" has the other writer. No other link's
+listener serves it, and no new link takes it."""
 
 import time
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, TopicPartition
 
-from lib import QUIET, attempt, main, named, need, pair, read, until, write
+from lib import QUIET, Short, admin, attempt, main, named, need, pair, read, until, write
 from linking import await_ready, commit, create_topics, link
 from polling import stored
+
+
+def refusal(answer):
+    try:
+        answer.result(60)
+    except KafkaException as refused:
+        return refused.args[0].name()
+
+
+def strays(p, group):
+    """Where the group is not treated as that of "eu" alone, which east writes."""
+    wrong, other = [], admin(p.layout["clusters"]["west"]["clients"])
+    if refusal(other.describe_consumer_groups([group])[group]) != "GROUP_AUTHORIZATION_FAILED":
+        wrong.append("the listener of another link serves it")
+    try:
+        link(p, "audit", "--topics", "audit", "--groups", "e[uv].*ort", "--dry-run")
+        wrong.append("a new link may take it")
+    except Short as refused:
+        need(f"Link eu already has the groups {group}" in str(refused), str(refused))
+    return wrong
 
 
 def check():
     with pair("--combined", "--no-link") as p:
         create_topics(p, "eu.pay", "us.pay")
         link(p, "eu", "--topics", r"eu\..*", "--groups", r"eu\..*")
-        link(p, "us", "--topics", r"us\..*", "--groups", r".*\.report")
+        link(p, "us", "--topics", r"us\..*", "--groups", r".*\.report", "--follow-listener", "CLIENTS")
         write(p.east, "eu.pay", named("r", 0, 300))
         write(p.east, "us.pay", named("kept", 0, 800))
         await_ready(p.west, "eu", "us")
@@ -55,12 +76,15 @@ def check():
             served.add(consumer.committed([TopicPartition("eu.pay", 0)], 60)[0].offset)
             time.sleep(0.05)
 
+        wrong = strays(p, "eu.report")
+
         p.command("switchover", p.east, "--link", "us")
         offsets = {group: stored(p.east, group, "us.pay") for group in ("eu.fraud", "unlinked")}
         need(
             set(offsets.values()) == {cut} and served == {300},
             f"with the cut at {cut}, the writer serves {offsets}; after a commit of 300 it served {sorted(served)}",
         )
+        need(not wrong, wrong)
         return "every offset is at the cut, and the commits stand"
 
 

@@ -149,12 +149,11 @@ public final class LinkView {
     }
 
     public @Nullable Link linkOfGroup(String group) {
-        for (Link link : links) {
-            if (link.spec().coversGroup(group)) {
-                return link;
-            }
-        }
-        return null;
+        return Links.ofGroup(links, group);
+    }
+
+    public boolean hasGroup(LinkSpec link, String group) {
+        return Links.hasGroup(links, link, group);
     }
 
     /** The topics that a link covers, by name. */

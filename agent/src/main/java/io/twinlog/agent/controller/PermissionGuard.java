@@ -83,7 +83,7 @@ final class PermissionGuard {
         added.map(AccessEntry::admittedNode).filter(Objects::nonNull).forEach(staying::add);
         List<Link> links = log.links();
         Function<Permission, List<Link>> covering = change -> links.stream()
-                .filter(link -> new AccessScope(link.spec(), staying).covers(change.entry()))
+                .filter(link -> new AccessScope(link.spec(), links, staying).covers(change.entry()))
                 .toList();
         long now = System.currentTimeMillis();
         List<ApiMessageAndVersion> stamped = new ArrayList<>(revocations(command, now));

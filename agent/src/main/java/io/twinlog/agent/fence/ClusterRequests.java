@@ -1,6 +1,7 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import java.util.function.BiConsumer;
@@ -62,8 +63,8 @@ final class ClusterRequests {
                     : Stream.of(new Name(ResourceType.fromCode(type), name));
         }
 
-        boolean isIn(LinkSpec link) {
-            return Scope.isIn(link, type, name);
+        boolean isIn(LinkView view, LinkSpec link) {
+            return Scope.isIn(view, link, type, name);
         }
     }
 
@@ -80,7 +81,7 @@ final class ClusterRequests {
                 DescribeAclsResponseData.class,
                 (data, link) -> data.setResources(data.resources().stream()
                         .filter(one -> Name.ofAcl(one.resourceType(), one.patternType(), one.resourceName())
-                                .allMatch(name -> name.isIn(link)))
+                                .allMatch(name -> name.isIn(broker.view(), link)))
                         .toList()));
         narrow(
                 ApiKeys.DESCRIBE_LOG_DIRS,
@@ -100,7 +101,7 @@ final class ClusterRequests {
                 ListConfigResourcesResponseData.class,
                 (data, link) -> data.setConfigResources(data.configResources().stream()
                         .filter(one -> Name.ofSettings(one.resourceType(), one.resourceName())
-                                .isIn(link))
+                                .isIn(broker.view(), link))
                         .toList()));
     }
 
@@ -185,7 +186,7 @@ final class ClusterRequests {
             Link link = listeners.followed(request);
             if (link != null) {
                 names.apply(type.cast(request.body().data()))
-                        .filter(name -> !name.isIn(link.spec()))
+                        .filter(name -> !name.isIn(broker.view(), link.spec()))
                         .findFirst()
                         .ifPresent(outside -> refuse(link, outside));
             }

@@ -1,6 +1,7 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -20,9 +21,11 @@ import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
  * Twinlog's topics, and a following listener serves only what moves with its link.
  */
 final class Scope {
+    private final Broker broker;
     private final Listeners listeners;
 
     Scope(Broker broker, Listeners listeners) {
+        this.broker = broker;
         this.listeners = listeners;
         broker.requests().after(ApiKeys.METADATA, Scope::markInternal);
         broker.requests().after(ApiKeys.LIST_GROUPS, this::listOwnGroups);
@@ -36,7 +39,7 @@ final class Scope {
         Link link = listeners.followed(client.listenerName());
         if (link != null) {
             // Kafka checks no name for a client that may act as a broker.
-            return operation != AclOperation.CLUSTER_ACTION && isIn(link.spec(), type, name);
+            return operation != AclOperation.CLUSTER_ACTION && isIn(broker.view(), link.spec(), type, name);
         }
         return type != ResourceType.TOPIC
                 || !Internal.isTwinlogs(name)
@@ -45,10 +48,10 @@ final class Scope {
                         && operation != AclOperation.DELETE);
     }
 
-    static boolean isIn(LinkSpec link, ResourceType type, String name) {
+    static boolean isIn(LinkView view, LinkSpec link, ResourceType type, String name) {
         return switch (type) {
             case TOPIC -> link.coversTopic(name);
-            case GROUP -> link.coversGroup(name);
+            case GROUP -> view.hasGroup(link, name);
             default -> true;
         };
     }
@@ -59,7 +62,7 @@ final class Scope {
         ListGroupsResponseData data = ((ListGroupsResponse) response).data();
         data.setGroups(data.groups().stream()
                 .filter(group -> !Internal.isTwinlogs(group.groupId())
-                        && (link == null || link.spec().coversGroup(group.groupId())))
+                        && (link == null || broker.view().hasGroup(link.spec(), group.groupId())))
                 .toList());
         return response;
     }

@@ -8,26 +8,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.image.TopicImage;
 
-/** Which groups of a link have members at this broker's coordinators. */
+/** A link's groups at this broker's coordinators. */
 public final class LiveGroups {
     private LiveGroups() {}
 
-    /** Blocks. With the link's topics that each subscribes to. */
+    /** Blocks. Those with members, and the link's topics that each subscribes to. */
     public static Map<String, Set<String>> topicsByGroup(Broker broker, LinkSpec link) {
-        TopicImage offsets = broker.view().image().topics().getTopic(Coordinator.TOPIC);
         List<LocalCluster.Topic> topics = broker.topics(link.name());
         Map<String, Set<String>> live = new HashMap<>();
-        if (offsets != null) {
-            offsets.partitions().forEach((index, partition) -> {
-                if (partition.leader == broker.brokerId()) {
-                    live.putAll(new Coordinator(broker, link, index).run((shard, records) -> live(shard, topics)));
-                }
-            });
-        }
+        coordinators(broker, link).forEach(each -> live.putAll(each.run((shard, records) -> live(shard, topics))));
         return live;
+    }
+
+    /** Blocks. Also those that have only offsets. */
+    public static Stream<String> names(Broker broker, LinkSpec link) {
+        return coordinators(broker, link).flatMap(each -> each.read(Shard::names).stream());
+    }
+
+    private static Stream<Coordinator> coordinators(Broker broker, LinkSpec link) {
+        TopicImage offsets = broker.view().image().topics().getTopic(Coordinator.TOPIC);
+        return offsets == null
+                ? Stream.empty()
+                : offsets.partitions().entrySet().stream()
+                        .filter(partition -> partition.getValue().leader == broker.brokerId())
+                        .map(partition -> new Coordinator(broker, link, partition.getKey()));
     }
 
     private static Map<String, Set<String>> live(Shard shard, List<LocalCluster.Topic> topics) {

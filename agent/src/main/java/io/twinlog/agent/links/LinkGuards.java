@@ -7,19 +7,23 @@ import io.twinlog.agent.groups.LiveGroups;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.Spelling;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -28,12 +32,19 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 public final class LinkGuards implements Component {
     private static final Duration RECENT = Duration.ofMinutes(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LOADING_PAUSE = Duration.ofMillis(100);
+
+    /** To each broker: which groups of that link does the other's pattern match? */
+    record MatchGroups(LinkSpec owner, LinkSpec other) implements Call<Matched> {}
+
+    record Matched(List<String> groups) {}
 
     private final Broker broker;
 
     public LinkGuards(Broker broker) {
         this.broker = broker;
         broker.calls().serve(LinkChecks.FindUse.class, Access.NODE, (call, caller) -> findUse(call.now(), call.next()));
+        broker.calls().serve(MatchGroups.class, Access.NODE, (call, caller) -> match(call));
         broker.calls().serve(LinkChecks.CheckListeners.class, Access.NODE, (call, caller) -> {
             checkListeners(
                     call.spec(),
@@ -52,6 +63,61 @@ public final class LinkGuards implements Component {
             }
         } catch (Unsupported earlierRelease) {
             checkListeners(spec, "");
+        }
+    }
+
+    /**
+     * Blocks. A group that changed links would be overwritten from the new link's writer, which may be its standby.
+     *
+     * @param asStandby the writer has checked the links that it shares with this cluster, whose copies may be old here
+     */
+    public void checkTakesNoGroup(LinkSpec spec, boolean asStandby) {
+        Link now = broker.view().link(spec.name());
+        if (now != null && now.spec().groups().equals(spec.groups())) {
+            return;
+        }
+        for (Link other : broker.links()) {
+            if (other.name().compareTo(spec.name()) <= 0
+                    || (asStandby && other.spec().peerClusterId().equals(spec.peerClusterId()))) {
+                continue;
+            }
+            List<String> taken = matchGroups(new MatchGroups(other.spec(), spec));
+            if (!taken.isEmpty()) {
+                throw new Refusal("Link " + other.name() + " already has the groups " + Names.some(taken)
+                        + "; exclude them from one of the two links.");
+            }
+        }
+    }
+
+    private List<String> matchGroups(MatchGroups call) {
+        List<String> groups = new ArrayList<>();
+        for (int id : broker.liveBrokers()) {
+            try {
+                groups.addAll(broker.network()
+                        .await(new Address.Broker(id), call, TIMEOUT)
+                        .groups());
+            } catch (Unsupported earlierRelease) {
+                throw new Refusal("Broker " + id + " cannot tell whether link "
+                        + call.owner().name() + " has groups of this pattern; finish the upgrade first.");
+            }
+        }
+        return groups;
+    }
+
+    /** A coordinator may still be loading, as just after the first link has made its log. */
+    private Matched match(MatchGroups call) throws InterruptedException {
+        long deadline = System.nanoTime() + TIMEOUT.dividedBy(2).toNanos();
+        while (true) {
+            try {
+                return new Matched(LiveGroups.names(broker, call.owner())
+                        .filter(call.other()::coversGroup)
+                        .toList());
+            } catch (RetriableException loading) {
+                if (deadline - System.nanoTime() <= 0) {
+                    throw new Refusal("A group coordinator on broker " + broker.brokerId() + " is loading; try again.");
+                }
+                Thread.sleep(LOADING_PAUSE.toMillis());
+            }
         }
     }
 

@@ -211,7 +211,7 @@ public final class Permissions implements Component {
             return;
         }
         Inventory.Snapshot local = inventory.current();
-        AccessScope scope = new AccessScope(link.spec(), local.staying());
+        AccessScope scope = new AccessScope(link.spec(), local.view().links(), local.staying());
         List<String> pending = local.permissions().values().stream()
                 .filter(permission -> permission.stamp().pending() && scope.covers(permission.entry()))
                 .map(Permission::toString)

@@ -77,7 +77,7 @@ final class OffsetAdmission {
     }
 
     private static boolean coversAll(LinkView view, LinkSpec link, String group) {
-        return link.topics().equals(NameFilter.ALL) && owns(view, link, group);
+        return link.topics().equals(NameFilter.ALL) && view.hasGroup(link, group);
     }
 
     private static Set<String> owners(LinkView view, TxnOffsetCommitRequestData commit) {
@@ -92,13 +92,7 @@ final class OffsetAdmission {
     /** An offset crosses over only if one link covers both its topic and its group. */
     static String owner(LinkView view, String group, String topic) {
         Link link = view.linkOfTopic(topic);
-        return Admission.owner(link != null && owns(view, link.spec(), group) ? link : null);
-    }
-
-    /** A group that several links match belongs to the first. */
-    private static boolean owns(LinkView view, LinkSpec link, String group) {
-        Link owner = view.linkOfGroup(group);
-        return owner != null && owner.spec().id().equals(link.id());
+        return Admission.owner(link != null && view.hasGroup(link.spec(), group) ? link : null);
     }
 
     /** Negative if there is none. */

@@ -70,7 +70,7 @@ final class Likeness {
 
     /** A token is signed with a secret of the cluster that issued it, and only there is it renewed or withdrawn. */
     private void reportTokens(Link link, Health.Report report) {
-        AccessScope scope = new AccessScope(link.spec(), Set.of());
+        AccessScope scope = new AccessScope(link.spec(), broker.links(), Set.of());
         List<String> owners = broker.view().image().delegationTokens().tokens().values().stream()
                 .map(DelegationTokenData::tokenInformation)
                 .filter(token -> token.expiryTimestamp() > System.currentTimeMillis())

@@ -61,6 +61,7 @@ final class LinkSetup {
             writer.topics().forEach(topic -> names.add(topic.name()));
         }
         LinkRules.checkOverlap(spec, seen.view().links(), names);
+        broker.service(LinkGuards.class).checkTakesNoGroup(spec, writer != null);
         broker.service(LinkGuards.class).checkListenersOfPeer(spec);
         Catalog catalog = metadata.catalog(image, spec::coversTopic);
         LinkRules.checkSupported(catalog);

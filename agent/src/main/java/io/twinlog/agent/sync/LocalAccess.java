@@ -74,7 +74,7 @@ public final class LocalAccess {
     AccessScope scope(LinkView view, Link link, List<String> peerSuperUsers) {
         Set<String> both = staying(view);
         both.addAll(peerSuperUsers);
-        return new AccessScope(link.spec(), both);
+        return new AccessScope(link.spec(), view.links(), both);
     }
 
     static Ledger ledger(LinkView view, Link link) {

@@ -5,9 +5,24 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Picks the link that an operator means. */
+/** Picks one of a cluster's links. */
 public final class Links {
     private Links() {}
+
+    /** Of several links that match a group, only the first by name has it. */
+    public static @Nullable Link ofGroup(List<Link> byName, String group) {
+        for (Link link : byName) {
+            if (link.spec().coversGroup(group)) {
+                return link;
+            }
+        }
+        return null;
+    }
+
+    public static boolean hasGroup(List<Link> byName, LinkSpec link, String group) {
+        Link owner = ofGroup(byName, group);
+        return owner != null && owner.spec().id().equals(link.id());
+    }
 
     /** The named link, or else the only one. */
     public static Link choose(List<Link> links, @Nullable String name, Serving serving) {

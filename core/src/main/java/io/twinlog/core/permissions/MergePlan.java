@@ -100,7 +100,7 @@ public final class MergePlan {
 
     public List<Link> covering(AccessEntry entry) {
         return links.stream()
-                .filter(link -> new AccessScope(link.spec(), staying).covers(entry))
+                .filter(link -> new AccessScope(link.spec(), links, staying).covers(entry))
                 .toList();
     }
 }

@@ -115,7 +115,8 @@ public record Reach(List<LinkSpec> links, Departures departures) {
 
     private static boolean crosses(LinkSpec link, AccessEntry acl) {
         return acl.denies()
-                || new AccessScope(link, Set.of()).coversPrincipal(acl.key().get(0));
+                || new AccessScope(link, List.of(), Set.of())
+                        .coversPrincipal(acl.key().get(0));
     }
 
     private static NameFilter filter(LinkSpec link, AccessEntry acl) {

@@ -1,7 +1,9 @@
 package io.twinlog.core.sync;
 
 import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Links;
 import io.twinlog.core.link.NameFilter;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +15,10 @@ import java.util.regex.PatternSyntaxException;
 /**
  * Whose permissions cross a link, and for what.
  *
+ * @param links this cluster's by name, since another may have a group that this one matches
  * @param superUsers each cluster's own administrators and brokers, such as {@code User:kafka}, which never cross
  */
-public record AccessScope(LinkSpec link, Set<String> superUsers) {
+public record AccessScope(LinkSpec link, List<Link> links, Set<String> superUsers) {
     private static final String USER = "User:";
     private static final Pattern OPEN_ENDED = Pattern.compile("([\\w-]|\\\\?\\.)*\\.\\*");
 
@@ -24,7 +27,7 @@ public record AccessScope(LinkSpec link, Set<String> superUsers) {
         return switch (entry.kind()) {
             case ACL -> coversAcl(entry);
             case SCRAM -> coversUser(key.get(0));
-            case GROUP_SETTING -> link.coversGroup(key.get(0));
+            case GROUP_SETTING -> Links.hasGroup(links, link, key.get(0));
             case QUOTA -> {
                 // After the quota's name come pairs of a type and either "default" or "=NAME".
                 int user = key.indexOf("user");
@@ -46,7 +49,7 @@ public record AccessScope(LinkSpec link, Set<String> superUsers) {
                         prefix == null
                                 ? link.coversTopic(name)
                                 : !Internal.isTwinlogs(prefix) && reaches(link.topics(), prefix);
-                    case "GROUP" -> prefix == null ? link.coversGroup(name) : reaches(link.groups(), prefix);
+                    case "GROUP" -> prefix == null ? Links.hasGroup(links, link, name) : reaches(link.groups(), prefix);
                     case "TRANSACTIONAL_ID" -> true;
                     case "CLUSTER" -> acl.key().get(2).equals("IDEMPOTENT_WRITE");
                     default -> false;

@@ -2,7 +2,9 @@ package io.twinlog.core.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -51,9 +53,23 @@ class AccessPlanTest {
     void principalsMatchWithOrWithoutTheirTypeAndSuperUsersNever() {
         NameFilter principals = new NameFilter(List.of("app-.*", "User:ops"), List.of("User:app-test"));
         AccessScope scope = new AccessScope(
-                Fixtures.spec("main", "peer", NameFilter.ALL, NameFilter.ALL, principals), Set.of("User:app-root"));
+                Fixtures.spec("main", "peer", NameFilter.ALL, NameFilter.ALL, principals),
+                List.of(),
+                Set.of("User:app-root"));
         assertThat(Stream.of("app-pay", "ops", "app-test", "app-root", "other").filter(scope::coversUser))
                 .containsExactly("app-pay", "ops");
+    }
+
+    @Test
+    void aGroupThatTwoLinksMatchCrossesOnlyWithTheFirst() {
+        List<Link> links = Stream.of("eu.*", ".*report")
+                .map(groups -> Fixtures.spec(groups, "peer", NameFilter.NONE, Fixtures.only(groups), NameFilter.ALL))
+                .map(spec -> Fixtures.link(spec, Phase.FOLLOWING))
+                .toList();
+        AccessEntry setting = new AccessEntry(AccessEntry.Kind.GROUP_SETTING, List.of("eu.report", "name"), "1", false);
+
+        assertThat(links.stream().filter(link -> new AccessScope(link.spec(), links, Set.of()).covers(setting)))
+                .containsExactly(links.get(0));
     }
 
     @Test
