@@ -66,6 +66,15 @@ def checked(cluster, *more):
     ) or answer.get("error", "")
 
 
+def acknowledged(servers, topic, seconds):
+    """Sends one record. Its offset in a list, which is empty unless it is acknowledged in time."""
+    offsets = []
+    producer = Producer({"bootstrap.servers": servers, "message.timeout.ms": seconds * 1000, **QUIET})
+    producer.produce(topic, b"x", partition=0, on_delivery=lambda error, sent: error or offsets.append(sent.offset()))
+    producer.flush(seconds + 5)
+    return offsets
+
+
 class Writer(threading.Thread):
     """Writes 50 records a second, and notes when each is acknowledged."""
 

@@ -29,7 +29,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -139,6 +138,12 @@ final class Aligner {
                 (plan.changesLog() ? changes : aligned).add(plan);
             }
         }));
+        broker.service(Restores.class)
+                .confirm(
+                        link,
+                        described,
+                        Stream.concat(aligned.stream(), changes.stream().filter(plan -> !drops(plan)))
+                                .map(plan -> plan.copy().sharedId()));
         broker.service(Mirror.class).marks.note(link, aligned);
         attach(link, compared(link, described, aligned));
         change(link, described, changes);
@@ -172,15 +177,17 @@ final class Aligner {
                         .toList());
     }
 
+    private static boolean drops(Plan change) {
+        return !change.own().isEmpty() || change.sourceStart() < change.own().start();
+    }
+
     /** Takes out the plans that would drop records for a writer whose metadata has gone back. */
     private void holdIfRestored(Link link, SourceLogs.Described writers, List<Plan> changes) {
-        Predicate<Plan> drops =
-                plan -> !plan.own().isEmpty() || plan.sourceStart() < plan.own().start();
-        List<Plan> dropping = changes.stream().filter(drops).toList();
+        List<Plan> dropping = changes.stream().filter(Aligner::drops).toList();
         Set<PartitionId> ids =
                 dropping.stream().map(plan -> plan.copy().sharedId()).collect(Collectors.toSet());
         if (!ids.isEmpty() && !broker.service(Restores.class).mayDrop(link, writers, ids)) {
-            changes.removeIf(drops);
+            changes.removeIf(Aligner::drops);
             dropping.forEach(plan -> plan.copy()
                     .postpone(new Copy.Trouble(
                             Copy.Trouble.Kind.RESTORED,

@@ -26,16 +26,22 @@ import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,9 +60,20 @@ public final class Restores {
 
     private static final String HELD = "held.";
 
+    private static final int STALLED_TURNS = 2;
+
     private final Broker broker;
     /** On the standby's driver: the generation in which each link's writer was last found restored. */
     private final Map<UUID, Integer> restored = new ConcurrentHashMap<>();
+
+    /** On the standby: the highest stamp that this broker has had from the writer. Its controller may have stored less. */
+    private final Map<UUID, Known> seen = new ConcurrentHashMap<>();
+    /** On the standby: for how many turns each link's stored stamp has stood still. */
+    private final Map<UUID, Still> still = new ConcurrentHashMap<>();
+    /** On the writer: the lowest stamp that a grantor has named, so that metadata which is only late soon reaches it. */
+    private final Map<UUID, Known> named = new ConcurrentHashMap<>();
+
+    private final AtomicLong namings = new AtomicLong();
 
     private volatile @Nullable Closed closed;
 
@@ -64,9 +81,14 @@ public final class Restores {
      * To a broker of the writer, which raises its stamp by one if it is the standby's.
      *
      * @param differing what the standby would have to drop records of
+     * @param same what it has compared, and need drop nothing of; null before release 0.3.1
      */
-    record RaiseStamp(UUID link, int generation, long standbyStamp, Set<PartitionId> differing)
-            implements Call<Stamp> {}
+    record RaiseStamp(
+            UUID link,
+            int generation,
+            long standbyStamp,
+            Set<PartitionId> differing,
+            @Nullable Set<PartitionId> same) implements Call<Stamp> {}
 
     /** @param accepted see {@link Acceptance#stamp} */
     record Stamp(long value, long accepted) {
@@ -76,9 +98,23 @@ public final class Restores {
     }
 
     /** Stored on a restored writer. */
-    record Held(long standbyStamp, Set<PartitionId> partitions) {}
+    record Held(
+            long standbyStamp,
+            Set<PartitionId> partitions,
+            @Nullable Set<PartitionId> same) {}
 
-    private record Closed(Object settings, Set<PartitionId> partitions) {}
+    /** @param behind the links in which only what is {@code same} takes writes */
+    private record Closed(
+            Object settings, long namings, Set<PartitionId> differing, Set<UUID> behind, Set<PartitionId> same) {}
+
+    private record Known(int generation, long stamp) {
+        static long of(Map<UUID, Known> all, Link link) {
+            Known known = all.get(link.spec().id());
+            return known != null && known.generation() == link.generation() ? known.stamp() : 0;
+        }
+    }
+
+    private record Still(long stamp, int turns) {}
 
     Restores(Broker broker) {
         this.broker = broker;
@@ -96,6 +132,11 @@ public final class Restores {
         return Stamps.latest(view.attachmentNames(link.name()), generation);
     }
 
+    /** On the standby: the least that a writer has which was not restored. */
+    public long knownStamp(Link link) {
+        return Math.max(stamp(broker.view(), link), Known.of(seen, link));
+    }
+
     /** On the standby's driver: whether the writer's metadata lacks what this cluster has seen there. */
     public boolean isRestored(Link link) {
         return link.phase().mirrors() && restored.getOrDefault(link.spec().id(), -1) == link.generation();
@@ -107,8 +148,8 @@ public final class Restores {
             restored.remove(link.spec().id());
             return;
         }
-        long own = stamp(broker.view(), link);
-        Stamp writers = ask(link, own, Set.of());
+        long own = knownStamp(link);
+        Stamp writers = ask(link, own, Set.of(), Set.of());
         if (writers.value() < own) {
             restored.put(link.spec().id(), link.generation());
         } else {
@@ -117,6 +158,39 @@ public final class Restores {
             if (!link.state().releasing() && !link.state().takingBack() && canStartAfresh(link)) {
                 follow(link, writers.accepted());
             }
+        }
+    }
+
+    /**
+     * On every broker of the standby. Records go on crossing while its driver or controller is away, so the stamp must
+     * rise without them. Blocks, but not for the controller.
+     */
+    void standIn(Link link) {
+        if (!link.phase().mirrors() || broker.protocolWith(link) < ProtocolVersion.THIRD) {
+            still.remove(link.spec().id());
+            return;
+        }
+        long stored = stamp(broker.view(), link);
+        Still now = still.merge(
+                link.spec().id(),
+                new Still(stored, 0),
+                (old, next) -> old.stamp() == stored ? new Still(stored, old.turns() + 1) : next);
+        if (now.turns() >= STALLED_TURNS) {
+            long own = knownStamp(link);
+            Map<String, String> unstored = raising(link, own, Map.of());
+            if (!unstored.isEmpty()) {
+                broker.network()
+                        .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, unstored), Attachments.TIMEOUT);
+            }
+            ask(link, own, Set.of(), Set.of());
+        }
+    }
+
+    /** On the standby: lets a restored writer go on with partitions of which this cluster need drop nothing. Blocks if it is one. */
+    void confirm(Link link, SourceLogs.Described described, Stream<PartitionId> same) {
+        long own = knownStamp(link);
+        if (described.stamp() < own) {
+            ask(link, own, Set.of(), same.collect(Collectors.toSet()));
         }
     }
 
@@ -153,10 +227,10 @@ public final class Restores {
      * @param described by the writer's broker, whose metadata may only be late
      */
     boolean mayDrop(Link link, SourceLogs.Described described, Set<PartitionId> differing) {
-        long own = stamp(broker.view(), link);
+        long own = knownStamp(link);
         Stamp writers = described.stamp() >= own
                 ? new Stamp(described.stamp(), described.accepted())
-                : ask(link, own, differing);
+                : ask(link, own, differing, Set.of());
         Acceptance known = Acceptance.of(broker.view(), link);
         return writers.value() >= own
                 && known.stage() != Acceptance.Stage.STOPPING
@@ -183,9 +257,14 @@ public final class Restores {
                 && stamp(broker.view(), link, successor.state().generation() - 1) < successor.earlierStamp();
     }
 
-    private Stamp ask(Link link, long own, Set<PartitionId> differing) {
-        RaiseStamp call = new RaiseStamp(link.spec().id(), link.generation(), own, differing);
-        return broker.network().await(Address.peer(link.spec()), call, Attachments.TIMEOUT);
+    private Stamp ask(Link link, long own, Set<PartitionId> differing, Set<PartitionId> same) {
+        RaiseStamp call = new RaiseStamp(link.spec().id(), link.generation(), own, differing, same);
+        Stamp writers = broker.network().await(Address.peer(link.spec()), call, Attachments.TIMEOUT);
+        seen.merge(
+                link.spec().id(),
+                new Known(link.generation(), writers.value()),
+                BinaryOperator.maxBy(Comparator.comparingInt(Known::generation).thenComparingLong(Known::stamp)));
+        return writers;
     }
 
     private Stamp raise(RaiseStamp call) {
@@ -196,7 +275,8 @@ public final class Restores {
         Stamp own = Stamp.of(broker.view(), link);
         if (own.value() < call.standbyStamp()) {
             hold(link, call);
-        } else if (own.value() == call.standbyStamp()) {
+        } else if (own.value() == call.standbyStamp()
+                && held(broker.view(), link).noneMatch(held -> held.standbyStamp() > own.value())) {
             store(link, own.value() + 1, Map.of());
             return new Stamp(own.value() + 1, own.accepted());
         }
@@ -226,45 +306,97 @@ public final class Restores {
         }
     }
 
-    /** Also removes the holds and the earlier stamps, except the last generation's, which a rejoin compares. */
     private void store(Link link, long stamp, Map<String, String> more) {
+        Attachments.store(broker, link, raising(link, stamp, more));
+    }
+
+    /** Also removes the holds and the earlier stamps, except the last generation's, which a rejoin compares. */
+    private Map<String, String> raising(Link link, long stamp, Map<String, String> more) {
         LinkView view = broker.view();
-        if (stamp > stamp(view, link)) {
-            Map<String, String> changes = new HashMap<>(more);
-            Stream.concat(names(view, link, Stamps.PREFIX), names(view, link, HELD))
-                    .filter(name -> !name.startsWith(Stamps.PREFIX + (link.generation() - 1) + "."))
-                    .forEach(name -> changes.put(name, ""));
-            changes.put(prefix(Stamps.PREFIX, link) + stamp, "{}");
-            Attachments.store(broker, link, changes);
+        if (stamp <= stamp(view, link)) {
+            return Map.of();
         }
+        Map<String, String> changes = new HashMap<>(more);
+        Stream.concat(names(view, link, Stamps.PREFIX), names(view, link, HELD))
+                .filter(name -> !name.startsWith(Stamps.PREFIX + (link.generation() - 1) + "."))
+                .forEach(name -> changes.put(name, ""));
+        changes.put(prefix(Stamps.PREFIX, link) + stamp, "{}");
+        return changes;
     }
 
     private void hold(Link link, RaiseStamp call) {
-        Set<PartitionId> more =
-                call.differing().stream().filter(id -> !isClosed(id)).collect(Collectors.toSet());
+        Closed now = closed();
+        Set<PartitionId> more = call.differing().stream()
+                .filter(id -> !now.differing().contains(id))
+                .collect(Collectors.toSet());
+        Set<PartitionId> same =
+                each(call.same()).filter(id -> !now.same().contains(id)).collect(Collectors.toSet());
         if (!more.isEmpty()
+                || !same.isEmpty()
                 || held(broker.view(), link).noneMatch(held -> held.standbyStamp() >= call.standbyStamp())) {
-            Attachments.store(
-                    broker,
-                    link,
-                    Map.of(prefix(HELD, link) + UUID.randomUUID(), Json.write(new Held(call.standbyStamp(), more))));
+            Held held = new Held(call.standbyStamp(), more, call.same() == null ? null : same);
+            Attachments.store(broker, link, Map.of(prefix(HELD, link) + UUID.randomUUID(), Json.write(held)));
         }
     }
 
-    /** On the writer: whether a partition takes no writes until the operator has chosen. Cheap. */
-    boolean isClosed(PartitionId id) {
+    /** On the writer, from a grantor. It comes before the lease, so a backup takes no write even behind a cut line. */
+    public void standbyHas(Link link, long stamp) {
+        Known before = named.get(link.spec().id());
+        Known after = named.merge(
+                link.spec().id(),
+                new Known(link.generation(), stamp),
+                (old, next) -> next.generation() > old.generation()
+                                || (next.generation() == old.generation() && next.stamp() < old.stamp())
+                        ? next
+                        : old);
+        if (!after.equals(before)) {
+            namings.incrementAndGet();
+        }
+    }
+
+    /** On the writer: the standby's stamp, if this cluster's metadata lacks it. */
+    private OptionalLong lacked(LinkView view, Link link) {
+        long own = stamp(view, link);
+        return LongStream.concat(
+                        held(view, link).filter(held -> held.same() != null).mapToLong(Held::standbyStamp),
+                        LongStream.of(link.state().inOffice() ? Known.of(named, link) : 0))
+                .filter(standbys -> standbys > own)
+                .max();
+    }
+
+    /** On the writer: whether a partition takes no writes until the operator has chosen, or the standby has compared it. Cheap. */
+    boolean isClosed(Link link, UnifiedLog log) {
+        Closed now = closed();
+        PartitionId id = LinkView.id(log);
+        return now.differing().contains(id)
+                || (now.behind().contains(link.spec().id())
+                        && link.spec().coversTopic(log.topicPartition().topic())
+                        && !now.same().contains(id));
+    }
+
+    private Closed closed() {
         LinkView view = broker.view();
+        long heard = namings.get();
         Closed known = closed;
-        if (known == null || known.settings() != view.image().configs()) {
+        if (known == null || known.settings() != view.image().configs() || known.namings() != heard) {
+            List<Held> all =
+                    view.links().stream().flatMap(link -> held(view, link)).toList();
             known = new Closed(
                     view.image().configs(),
+                    heard,
+                    all.stream().flatMap(held -> held.partitions().stream()).collect(Collectors.toSet()),
                     view.links().stream()
-                            .flatMap(link -> held(view, link))
-                            .flatMap(held -> held.partitions().stream())
-                            .collect(Collectors.toSet()));
+                            .filter(link -> lacked(view, link).isPresent())
+                            .map(link -> link.spec().id())
+                            .collect(Collectors.toSet()),
+                    all.stream().flatMap(held -> each(held.same())).collect(Collectors.toSet()));
             closed = known;
         }
-        return known.partitions().contains(id);
+        return known;
+    }
+
+    private static Stream<PartitionId> each(@Nullable Set<PartitionId> ids) {
+        return ids == null ? Stream.empty() : ids.stream();
     }
 
     private Done accept(Operator.AcceptRestore call, Caller caller) {
@@ -273,8 +405,8 @@ public final class Restores {
         if (!link.state().inOffice()) {
             throw new Refusal("This cluster is not the writer of link " + link.name() + ". " + REMEDY);
         }
-        long stamp = held(broker.view(), link)
-                .mapToLong(Held::standbyStamp)
+        long stamp = LongStream.concat(
+                        held(broker.view(), link).mapToLong(Held::standbyStamp), lacked(broker.view(), link).stream())
                 .max()
                 .orElseThrow(() -> new Refusal("The standby of link " + link.name()
                         + " has not found this cluster restored; 'twinlog check' says when it does."));
@@ -309,13 +441,15 @@ public final class Restores {
 
     private void report(Link link, Health.Report report) {
         if (broker.isDriver()
-                && (isRestored(link) || held(broker.view(), link).findAny().isPresent())) {
+                && (isRestored(link)
+                        || held(broker.view(), link).findAny().isPresent()
+                        || lacked(broker.view(), link).isPresent())) {
             report.problems()
                     .add(new Problem(
                             PROBLEM,
                             true,
                             "The writer's metadata has gone back, as after a restore from a backup. Partitions of which"
-                                    + " the standby has other or more records take no writes and are not mirrored.",
+                                    + " the standby has other or more records take no writes and are not mirrored, and the rest take none until it has compared them.",
                             REMEDY));
         }
     }

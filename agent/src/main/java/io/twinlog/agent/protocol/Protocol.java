@@ -10,6 +10,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.mirror.Restores;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
@@ -64,6 +65,7 @@ public final class Protocol implements Component {
 
     @Override
     public void start() {
+        leases.onStamp(broker.service(Restores.class)::standbyHas);
         leases.start();
         driver.start();
         broker.threads().repeat("witness-tls", RELOAD_EVERY, this::reloadCertificates);

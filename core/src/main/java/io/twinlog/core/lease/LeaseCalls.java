@@ -25,7 +25,12 @@ public interface LeaseCalls {
         }
     }
 
-    record Grant(boolean granted) {}
+    /** @param stamp the standby's {@linkplain io.twinlog.core.link.Stamps stamp}, if the grantor knows it; null before release 0.3.1 */
+    record Grant(boolean granted, @Nullable Long stamp) {
+        public Grant(boolean granted) {
+            this(granted, null);
+        }
+    }
 
     /** A cluster's right to grant its own leases under one ticket. See {@link OwnGrants}. */
     record Alone(UUID link, Ticket ticket) {}
@@ -61,6 +66,7 @@ public interface LeaseCalls {
      *     the call an introduction
      * @param mirrors whether the cluster is the standby of the floor's generation; false before release 0.3.0
      * @param seal if set, asks to end the floor's generation
+     * @param stamp the cluster's own in that generation; null before release 0.3.1
      */
     record TellWitness(
             Seat seat,
@@ -69,18 +75,23 @@ public interface LeaseCalls {
             boolean alone,
             @Nullable UUID boot,
             boolean mirrors,
-            @Nullable Seal seal)
+            @Nullable Seal seal,
+            @Nullable Long stamp)
             implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
 
         public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
-            this(seat, clusterId, floor, alone, boot, false, null);
+            this(seat, clusterId, floor, alone, boot, false, null, null);
         }
 
         public TellWitness sealing(Seal wanted) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted);
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp);
+        }
+
+        public TellWitness stamped(long own) {
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
@@ -93,6 +104,7 @@ public interface LeaseCalls {
                     alone,
                     boot,
                     state.phase().mirrors() && !state.takingBack(),
+                    null,
                     null);
         }
     }

@@ -12,6 +12,7 @@ import io.twinlog.core.lease.LeaseCalls.Seat;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Stamps;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,7 +23,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One broker's part in leases: it renews its own, and grants the other cluster's.
@@ -55,6 +58,7 @@ public final class LeaseKeeper {
     private final Map<UUID, LeaseCalls.Alone> alone = new ConcurrentHashMap<>();
     private final Map<UUID, Long> askedAtVersion = new HashMap<>();
     private volatile Runnable onGained = () -> {};
+    private volatile ObjLongConsumer<Link> onStamp = (link, stamp) -> {};
     private long ticks;
 
     public LeaseKeeper(Network network, Loop loop, LocalCluster cluster) {
@@ -82,6 +86,11 @@ public final class LeaseKeeper {
         onGained = listener;
     }
 
+    /** The listener hears, on any thread, the standby's stamp that comes with a grant, before that lease counts. */
+    public void onStamp(ObjLongConsumer<Link> listener) {
+        onStamp = listener;
+    }
+
     public void start() {
         loop.execute(this::tick);
     }
@@ -102,8 +111,17 @@ public final class LeaseKeeper {
     /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
     public CompletableFuture<Grant> grant(AskStandby ask) {
         return network.call(Address.CONTROLLER, new Store.ReadLinks(true, ask, null), ASK_TIMEOUT)
-                .thenApply(read ->
-                        new Grant(shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask.ticket()))));
+                .thenApply(read -> new Grant(
+                        shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask.ticket())), stamp(ask)));
+    }
+
+    private @Nullable Long stamp(AskStandby ask) {
+        return cluster.links().stream()
+                .filter(link -> link.spec().id().equals(ask.link())
+                        && link.generation() == ask.ticket().generation())
+                .map(link -> Stamps.latest(cluster.attachmentNames(link.name()), link.generation()))
+                .findFirst()
+                .orElse(null);
     }
 
     private void tick() {
@@ -136,6 +154,9 @@ public final class LeaseKeeper {
         Lease asked = new Lease(ticket.generation(), loop.nanos() + leaseMs * 1_000_000);
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
+                if (grant.stamp() != null && ticket.generation() == link.generation()) {
+                    onStamp.accept(link, grant.stamp());
+                }
                 boolean held = holds(spec.id(), asked.generation());
                 leases.merge(spec.id(), asked, Lease::later);
                 if (!held) {

@@ -39,6 +39,9 @@ public final class WitnessLedger {
         /** For each of those, the latest generation whose standby it was. */
         final Map<String, Integer> mirrored = new HashMap<>();
 
+        /** The standby's last word, not its highest: it may be restored too. */
+        Map<Integer, Long> stampByGeneration = Map.of();
+
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
 
@@ -69,7 +72,7 @@ public final class WitnessLedger {
             return new Grant(false);
         }
         last.granted(now, ask.leaseMs());
-        return new Grant(true);
+        return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()));
     }
 
     /** A restored cluster may hold leases of a generation that ended without this witness's knowledge. */
@@ -102,6 +105,9 @@ public final class WitnessLedger {
         }
         if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
             seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
+        }
+        if (told.mirrors() && told.stamp() != null && told.floor().generation() == seat.floor.generation()) {
+            seat.stampByGeneration = Map.of(told.floor().generation(), told.stamp());
         }
         if (seats.size() > MAX_SEATS) {
             seats.remove(seats.keySet().iterator().next());

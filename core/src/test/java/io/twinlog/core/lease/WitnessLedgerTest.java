@@ -52,7 +52,7 @@ class WitnessLedgerTest {
 
         assertThat(ledger.ask(successor).granted()).isFalse();
         assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
-        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true, null));
+        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true, null, null));
         assertThat(ledger.ask(successor).granted()).isTrue();
     }
 
@@ -101,7 +101,7 @@ class WitnessLedgerTest {
     private Standing introduce(Seat seat, String cluster) {
         UUID boot = ledger.tell(new TellWitness(seat, cluster, CURRENT, false, null))
                 .boot();
-        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true, null));
+        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true, null, null));
     }
 
     private boolean grantsToEast(Seat seat, Ticket ticket) {

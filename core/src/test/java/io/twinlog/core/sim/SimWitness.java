@@ -66,7 +66,8 @@ final class SimWitness {
                 return new Grant(false);
             }
             if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
-                ledger.tell(new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null));
+                ledger.tell(
+                        new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null));
             }
             Grant grant = ledger.ask(
                     world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
@@ -132,7 +133,8 @@ final class SimWitness {
     }
 
     private static TellWitness retold(TellWitness told, Ticket floor, UUID boot) {
-        return new TellWitness(told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors(), told.seal());
+        return new TellWitness(
+                told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors(), told.seal(), told.stamp());
     }
 
     /** For a witness that hides its grants, and so agrees to any seal. */

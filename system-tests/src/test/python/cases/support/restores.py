@@ -1,0 +1,30 @@
+"""For cases that restore the writer."""
+
+import time
+
+from lib import attempt, named, need, pair, read, until, write
+from nodes import checked
+
+
+def restore_while_frozen(cluster):
+    """Backs the writer up, writes on and restores it, all while one cluster's controller is frozen."""
+    with pair() as p:
+        p.topics(t=1)
+        write(p.east, "t", named("base", 0, 10))
+        p.settle()
+        controller = f"{cluster}/{p.layout['clusters'][cluster]['controllers'][0]['id']}"
+        p.act("pause", controller)
+        time.sleep(2)
+        p.act("backup", "east")
+        time.sleep(3)
+        write(p.east, "t", named("later", 0, 100), **{"enable.idempotence": False})
+        until(lambda: len(read(p.west, "t")) == 110, "the standby has the records")
+        p.act("restore", "east")
+        if cluster == "west":
+            p.act("resume", controller)
+        p.act("start", "east")
+        until(lambda: "copies-differ" in checked(p.west)[1] or len(read(p.west, "t")) < 110, "the logs are compared", 90)
+        left = len(read(p.west, "t"))
+        saved = len(attempt("quarantine", "export", "--bootstrap-server", p.west).stdout.splitlines())
+        need(left == 110, f"the standby has {left} of 110 acknowledged records, and {saved} are in quarantine")
+        return "the restore is noticed, and the standby keeps its copy"
