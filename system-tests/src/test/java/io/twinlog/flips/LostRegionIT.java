@@ -10,12 +10,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.witness.WitnessServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -170,6 +174,120 @@ class LostRegionIT {
         sandbox.start(standby);
         on(standby).assertStaysRefused();
         assertThat(sandbox.twinlog(standby, "rejoin").path("partitions")).isNotEmpty();
+    }
+
+    @Test
+    @Order(6)
+    void aRestoreThatNoDriverSawRepeatsNoProducerIdAndStopsNoLaterRejoin() throws Exception {
+        sandbox.backup(writer);
+        // Each start gives the coordinators' logs an epoch that the restored cluster will issue again.
+        sandbox.kill(writer);
+        sandbox.start(writer);
+        commit(writer, on(writer).awaitAccepted());
+        long issued = newProducerId(writer);
+        sandbox.twinlog(standby, "switchover");
+        sandbox.awaitPromotable(writer);
+
+        sandbox.kill(standby);
+        sandbox.restore(writer);
+        sandbox.start(writer);
+        sandbox.start(standby);
+        soon().until(() -> sandbox.run(writer, "rejoin").exitCode() == 0);
+        sandbox.twinlog(writer, "switchover");
+        long last = on(writer).awaitAccepted();
+        commit(writer, last);
+
+        assertThat(newProducerId(writer)).isGreaterThan(issued);
+        sandbox.twinlog(standby, "rejoin");
+        sandbox.twinlog(standby, "switchover");
+        try (Admin admin = admin(standby)) {
+            var offsets = admin.listConsumerGroupOffsets("readers").partitionsToOffsetAndMetadata();
+            assertThat(offsets.get().get(new TopicPartition(TOPIC, 0)).offset()).isEqualTo(last);
+        }
+    }
+
+    @Test
+    @Order(7)
+    void aBackupGetsNoLeaseFromAWitnessThatMissedItsOwnReplacement() throws IOException {
+        sandbox.backup(writer);
+        sandbox.isolate(WITNESS);
+        try (WitnessServer second =
+                WitnessServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Map::of)) {
+            sandbox.twinlog(writer, "link", "alter", "--witness", second.url());
+            sandbox.awaitPromotable(standby);
+            sandbox.twinlog(standby, "switchover");
+            sandbox.restore(writer);
+            sandbox.heal(WITNESS);
+            sandbox.cut(writer, standby);
+            sandbox.cut(standby, writer);
+            on(standby).assertLeaseIsRenewed();
+
+            sandbox.start(writer);
+
+            on(writer).assertStaysRefused();
+            sandbox.heal(writer);
+            sandbox.heal(standby);
+            soon().until(() -> sandbox.run(writer, "rejoin").exitCode() == 0);
+            sandbox.twinlog(
+                    standby,
+                    "link",
+                    "alter",
+                    "--witness=" + sandbox.cluster(standby).witnessUrl(),
+                    "--peer-witness=" + sandbox.cluster(writer).witnessUrl());
+        }
+    }
+
+    @Test
+    @Order(8)
+    void aBackupFromBeforeASecondLinkClosesAndOneThatDeletedItDoesNot() throws IOException {
+        sandbox.twinlog(writer, "link", "alter", "--topics", TOPIC, "--groups", "readers");
+        Writes refunds = new Writes(sandbox, standby, "refunds");
+        refunds.createTopic(1, 1);
+        refunds.awaitAccepted();
+        sandbox.awaitPromotable(standby);
+        sandbox.backup(standby);
+        sandbox.createLink("second", standby, "--topics=refunds", "--groups=");
+        soon().until(() -> sandbox.run(writer, "check", "--link=second").exitCode() == 0);
+        refunds.assertLeaseIsRenewed();
+
+        sandbox.restore(standby);
+        sandbox.twinlog(writer, "failover", "--link=second");
+        sandbox.start(standby);
+
+        refunds.awaitRefused();
+        refunds.assertStaysRefused();
+        sandbox.twinlog(
+                writer,
+                "link",
+                "replace-standby",
+                "--link=second",
+                "--writer=" + sandbox.cluster(writer).peer());
+        sandbox.twinlog(standby, "rejoin", "--link=second");
+        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+
+        sandbox.isolate(standby);
+        sandbox.twinlog(standby, "link", "delete", "--link=second", "--vouch-peer-dead");
+        sandbox.heal(standby);
+        soon().until(() ->
+                sandbox.run(writer, "status", "--link=second").stdout().contains("peer-unlinked"));
+        refunds.assertLeaseIsRenewed();
+    }
+
+    private static void commit(String cluster, long offset) throws Exception {
+        try (Admin admin = admin(cluster)) {
+            admin.listConsumerGroupOffsets("readers").all().get();
+            admin.alterConsumerGroupOffsets(
+                            "readers", Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(offset)))
+                    .all()
+                    .get();
+        }
+    }
+
+    private static long newProducerId(String cluster) throws Exception {
+        String id = "new-" + UUID.randomUUID();
+        try (Admin admin = admin(cluster)) {
+            return admin.fenceProducers(List.of(id)).producerId(id).get();
+        }
     }
 
     /** Runs the manual's commands. */

@@ -56,6 +56,7 @@ final class Components {
         all.add(new io.twinlog.agent.mirror.Renames(broker));
         all.add(new Naming(broker));
         all.add(new LinkGuards(broker));
+        all.add(new io.twinlog.agent.links.OldBackups(broker));
         all.add(new io.twinlog.agent.permissions.Permissions(broker));
         all.add(new TopicSync(broker));
         all.add(new Versions(broker));

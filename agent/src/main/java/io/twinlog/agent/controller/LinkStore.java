@@ -115,6 +115,7 @@ final class LinkStore {
             AgentFeature.require(log.quorum(), batch);
         } else if (current != null) {
             deleted.add(current);
+            serving.deleted(current, batch);
             notePromotion(current, batch);
             dropShadows(current.spec(), batch);
         }

@@ -45,12 +45,18 @@ public final class ServingStore {
             Set<UUID> missing = new HashSet<>(call.links());
             log.links().forEach(link -> missing.remove(link.spec().id()));
             return before.awaiting(
-                    missing, !ProducerIdRanges.isShared(log.quorum().nextProducerId()));
+                    missing,
+                    !call.deletionWouldShow()
+                            && !ProducerIdRanges.isShared(log.quorum().nextProducerId()));
         });
     }
 
     void linked(Link link, Batch batch) {
         write(settings(), stored().linked(link.spec().id()), batch);
+    }
+
+    void deleted(Link link, Batch batch) {
+        write(settings(), stored().deleted(link.spec().id()), batch);
     }
 
     private CompletableFuture<Serving> change(String name, UnaryOperator<Serving> rule) {

@@ -8,14 +8,14 @@ import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.Map;
 
-/** Stores mirroring's notes with their link, in the metadata log. */
-final class Attachments {
+/** Stores notes with their link, in the metadata log. */
+public final class Attachments {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private Attachments() {}
 
     /** Blocks. Empty JSON removes one. */
-    static void store(Broker broker, Link link, Map<String, String> changes) {
+    public static void store(Broker broker, Link link, Map<String, String> changes) {
         store(broker, link, link, changes);
     }
 

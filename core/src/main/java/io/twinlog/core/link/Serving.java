@@ -12,7 +12,7 @@ import java.util.UUID;
  * pair, so it starts closed. A cluster that was running before it got the agent stores nothing, and is open.
  *
  * @param awaited the links that the other cluster says this one had; it stays closed until it has them all
- * @param ignored the links that were awaited when an operator opened it
+ * @param ignored the links that were deleted here, or were awaited when an operator opened it
  */
 public record Serving(boolean closed, Set<UUID> awaited, Set<UUID> ignored) {
     /** It is stored like a link's attachment. */
@@ -25,23 +25,37 @@ public record Serving(boolean closed, Set<UUID> awaited, Set<UUID> ignored) {
     /** An operator sends it to a broker, which sends it to the controller. The answer is the state before. */
     public record OpenCluster() implements Call<Serving> {}
 
-    /** From the other cluster to a broker, and on to the controller: these links name this cluster. */
-    public record AwaitLinks(Set<UUID> links) implements Call<Serving> {}
+    /** From the other cluster to a broker, and on to the controller: these links name this cluster.
+     * @param deletionWouldShow whether this cluster had them while it listed the links that it deletes */
+    public record AwaitLinks(Set<UUID> links, boolean deletionWouldShow) implements Call<Serving> {
+        public AwaitLinks(Set<UUID> links) {
+            this(links, false);
+        }
+    }
 
     /**
      * @param missing links that name this cluster, and that it does not have
-     * @param wasLinked whether it has ever had a link. It then lacks these because they were deleted here
+     * @param mayBeDeleted whether a release before 0.3.1, which kept no list of that, may have deleted them here
      */
-    public Serving awaiting(Collection<UUID> missing, boolean wasLinked) {
+    public Serving awaiting(Collection<UUID> missing, boolean mayBeDeleted) {
         Set<UUID> all = new TreeSet<>(awaited);
         missing.stream().filter(id -> !ignored.contains(id)).forEach(all::add);
-        return all.isEmpty() || (wasLinked && !closed) ? this : new Serving(true, all, ignored);
+        return all.isEmpty() || (mayBeDeleted && !closed) ? this : new Serving(true, all, ignored);
     }
 
     /** A link of another ID shows that the operator has started afresh. */
     public Serving linked(UUID link) {
         Set<UUID> rest = new TreeSet<>(awaited);
-        return rest.remove(link) && !rest.isEmpty() ? new Serving(true, rest, ignored) : OPEN;
+        Set<UUID> others = new TreeSet<>(ignored);
+        others.remove(link);
+        boolean waits = rest.remove(link) && !rest.isEmpty();
+        return new Serving(waits, waits ? rest : Set.of(), others);
+    }
+
+    public Serving deleted(UUID link) {
+        Set<UUID> all = new TreeSet<>(ignored);
+        all.add(link);
+        return new Serving(closed, awaited, all);
     }
 
     public Serving opened() {
