@@ -98,6 +98,20 @@ class WitnessLedgerTest {
         assertThat(introduce(SEAT, "west").quietMs()).isEqualTo(300);
     }
 
+    @Test
+    void aGrantNamesTheStandbysLastStampOfItsGeneration() {
+        introduce(SEAT, "west");
+        TellWitness standby = new TellWitness(SEAT, "west", CURRENT, false, null, true, null, null);
+
+        ledger.tell(standby.stamped(9));
+        ledger.tell(standby.stamped(7));
+        ledger.tell(new TellWitness(SEAT, "east", CURRENT, false, null).stamped(2));
+
+        assertThat(ledger.ask(new AskWitness(SEAT, "west", CURRENT)).stamp()).isEqualTo(7);
+        millis += LeaseRules.WAIT.toMillis();
+        assertThat(ledger.ask(new AskWitness(SEAT, "west", new Ticket(4, 0)))).isEqualTo(new LeaseCalls.Grant(true));
+    }
+
     private Standing introduce(Seat seat, String cluster) {
         UUID boot = ledger.tell(new TellWitness(seat, cluster, CURRENT, false, null))
                 .boot();

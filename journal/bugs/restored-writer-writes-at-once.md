@@ -1,0 +1,31 @@
+# A restored writer took writes until the standby reached it
+
+IDs: K75
+State: fixed
+Found by: a model testing restores and link changes
+
+## How it showed
+
+Behind a cut line, a restored writer acknowledged 50 records at offsets where the standby held others. Either choice of a copy then gave up acknowledged records.
+
+## Cause
+
+Only the standby knew its stamp, and the witness granted leases to a backup as to a writer that had restarted.
+
+## Fix
+
+The standby tells the witness its stamp, and both name it with each grant. A broker whose metadata lacks it keeps the link's partitions closed. It opens each one that the
+standby reports as no different, and all at `accept-restore`. A broker goes by the lowest stamp that it was named in the generation, so metadata that is only late closes nothing for long.
+
+Waiting for the standby after each restart would have broken the promise that a writer needs only one of the two. Refusing the lease would have stopped the partitions that do not differ.
+No grant or seal has changed, so the protocol's simulation has no new rule.
+
+A backup that is newer than the standby's last word to the witness still passes behind a cut line.
+
+## Test
+
+`cases/links/restored_behind_a_cut_line.py`, and `WitnessLedgerTest`.
+
+## Cost
+
+A restored writer takes no writes while the standby is away or the link is paused, nor to topics that only it has, until the operator has chosen.
