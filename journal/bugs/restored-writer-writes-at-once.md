@@ -1,7 +1,7 @@
 # A restored writer took writes until the standby reached it
 
 IDs: K75
-State: fixed
+State: fixed; open if the standby had also lost the witness before the backup was taken
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -20,11 +20,12 @@ standby reports as no different, and all at `accept-restore`. A broker goes by t
 Waiting for the standby after each restart would have broken the promise that a writer needs only one of the two. Refusing the lease would have stopped the partitions that do not differ.
 No grant or seal has changed, so the protocol's simulation has no new rule.
 
-A backup that is newer than the standby's last word to the witness still passes behind a cut line.
+A backup that is newer than the standby's last word to the witness still writes behind a cut line. It hears just what a writer hears that has only restarted.
 
 ## Test
 
-`cases/links/restored_behind_a_cut_line.py`, and `WitnessLedgerTest`.
+`cases/links/restored_behind_a_cut_line.py`, and `WitnessLedgerTest`. `WritersDiskIT` and `cases/logs/restored_writer_lacks.py` need a backup that writes, and now cut the standby from
+the witness first. So they show what is open, and fail once it is mended.
 
 ## Cost
 

@@ -19,6 +19,8 @@ def check():
         p.topics(grown=1, deleted=1)
         write(p.east, "deleted", named("base", 0, 10))
         p.settle()
+        # The witness would otherwise tell the restored writer what it is, and it would take no writes.
+        p.act("cut", "west", "--to", "witness")
         p.act("backup", "east")
         east = admin(p.east)
         east.create_partitions([NewPartitions("grown", 2)])["grown"].result(30)
@@ -39,6 +41,7 @@ def check():
         # Its leader then no longer knows where its log ended after the restore.
         restart(p, "east")
         p.act("heal", "east")
+        p.act("heal", "west")
         until(lambda: "writer-restored" in checked(p.east)[1], "the restore is noticed")
         p.command("link accept-restore", p.east)
         until(lambda: extent(p.west, "deleted") == (80, 110), "the standby has followed")

@@ -74,6 +74,7 @@ class WritersDiskIT {
         TopicPartition untouched = mirrored("untouched", numbered("base", 10));
         assertThat(sandbox.run(Sandbox.EAST, "link", "accept-restore").exitCode())
                 .isOne();
+        blindTheWitness();
         sandbox.stop(Sandbox.EAST);
         sandbox.backup(Sandbox.EAST);
         sandbox.start(Sandbox.EAST);
@@ -83,7 +84,7 @@ class WritersDiskIT {
 
         restoreUnseen();
         east.write(reused, numbered("after", 30));
-        sandbox.heal(Sandbox.EAST);
+        List.of(Sandbox.EAST, Sandbox.WEST).forEach(sandbox::heal);
 
         awaitHeld(reused);
         assertThat(west.replica(reused, 201).records()).endsWith(array(numbered("before", 20)));
@@ -103,6 +104,7 @@ class WritersDiskIT {
     @Order(3)
     void aSnapshotOfTheRunningWriterLacksRecordsAndTheOperatorLetsTheStandbysStand() {
         TopicPartition shortened = mirrored("shortened", numbered("base", 10));
+        blindTheWitness();
         sandbox.backup(Sandbox.EAST);
         east.write(shortened, numbered("before", 20));
         awaitEqual(shortened);
@@ -112,7 +114,7 @@ class WritersDiskIT {
 
         restoreUnseen();
         east.write(shortened, numbered("after", 5));
-        sandbox.heal(Sandbox.EAST);
+        List.of(Sandbox.EAST, Sandbox.WEST).forEach(sandbox::heal);
         awaitHeld(shortened);
         assertThat(west.quarantined(shortened)).isEmpty();
 
@@ -125,6 +127,11 @@ class WritersDiskIT {
                         .toList());
         assertThat(east.quarantined(shortened)).containsExactly("10-15");
         eventually().until(() -> sandbox.run(Sandbox.EAST, "check").exitCode() == 0);
+    }
+
+    /** A witness that knows a later stamp than a backup's keeps that backup from taking writes. */
+    private static void blindTheWitness() {
+        sandbox.cut(Sandbox.WEST, Sandbox.WITNESS);
     }
 
     /** Clients reach the restored cluster before the standby does. */
