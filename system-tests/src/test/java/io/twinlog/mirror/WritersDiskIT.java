@@ -152,8 +152,9 @@ class WritersDiskIT {
             assertThatThrownBy(() -> Site.send(producer, partition, "refused=1"))
                     .hasRootCauseInstanceOf(TimeoutException.class);
         }
-        assertThat(sandbox.run(Sandbox.WEST, "switchover", "--dry-run").stderr())
-                .contains("not being mirrored");
+        CommandRun switchover = sandbox.run(Sandbox.WEST, "switchover", "--dry-run");
+        assertThat(switchover.exitCode()).isOne();
+        assertThat(switchover.stderr()).contains("restored from a backup");
     }
 
     private static String check(String cluster) {
