@@ -30,13 +30,18 @@ def check():
     with pair("--no-agent", brokers=4) if STOCK else pair("--combined", brokers=3) as p:
         ids = [node["id"] for node in nodes(p, "east")]
         if STOCK:
-            topic = NewTopic("t", 3, replica_assignment=[[leader, ids[3]] for leader in ids[:3]], config={"min.insync.replicas": "1"})
+            topic = NewTopic(
+                "t", 3, replica_assignment=[[leader, ids[3]] for leader in ids[:3]], config={"min.insync.replicas": "1"}
+            )
             east = admin(p.east)
             east.create_topics([topic])["t"].result(30)
         else:
             p.topics(t=3)
         servers = p.east if STOCK else p.clients
-        default, tuned = (Java(p, name, "Crossers", servers, str(COUNT), "3", *more) for name, more in (("default", ()), ("tuned", SETTINGS)))
+        default, tuned = (
+            Java(p, name, "Crossers", servers, str(COUNT), "3", *more)
+            for name, more in (("default", ()), ("tuned", SETTINGS))
+        )
         until(lambda: count(default, "ready") == count(tuned, "ready") == COUNT, "every producer writes", 120)
         if not STOCK:
             p.settle()

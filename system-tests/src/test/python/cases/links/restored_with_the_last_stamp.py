@@ -6,4 +6,7 @@ Its controller is frozen to stretch the second in which that is so. The standby 
 from lib import main
 from restores import restore_while_frozen
 
-main(lambda: restore_while_frozen("east"), known="the standby has 10 of 110 acknowledged records, and 100 are in quarantine")
+main(
+    lambda: restore_while_frozen("east"),
+    known="the standby has 10 of 110 acknowledged records, and 100 are in quarantine",
+)

@@ -35,7 +35,8 @@ public class Crossers {
                     if (reached.size() == partitions && said.add(word)) System.out.println(word + " " + id);
                 }
             });
-            java.util.concurrent.locks.LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(600_000_000));
+            java.util.concurrent.locks.LockSupport.parkNanos(
+                    ThreadLocalRandom.current().nextLong(600_000_000));
         }
     }
 }

@@ -23,7 +23,9 @@ def restore_while_frozen(cluster):
         if cluster == "west":
             p.act("resume", controller)
         p.act("start", "east")
-        until(lambda: "copies-differ" in checked(p.west)[1] or len(read(p.west, "t")) < 110, "the logs are compared", 90)
+        until(
+            lambda: "copies-differ" in checked(p.west)[1] or len(read(p.west, "t")) < 110, "the logs are compared", 90
+        )
         left = len(read(p.west, "t"))
         saved = len(attempt("quarantine", "export", "--bootstrap-server", p.west).stdout.splitlines())
         need(left == 110, f"the standby has {left} of 110 acknowledged records, and {saved} are in quarantine")
