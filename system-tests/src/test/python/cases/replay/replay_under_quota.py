@@ -1,29 +1,61 @@
-"""The writer has a default client quota of 200 KB/s. A replay of 9 MB must be slowed down by it, and finish."""
+"""A replay pays once although its settings name an interceptor. Under a client quota it is slowed down, stops at SIGTERM, and finishes."""
 
 import subprocess
+import tempfile
+import time
 
-from books import bulk, come_back, create, fail_over, replay, settle, stop_mirroring, values
-from lib import CONTROL, JARS, PROGRAMS, main, need, pair
+from books import bulk, come_back, create, fail_over, replay, replay_args, settle, stop_mirroring, twice, values
+from lib import CONTROL, JARS, PROGRAMS, RELEASE, TWINLOG, main, need, pair, until
 
-RECORDS = [f"{i}-" + "x" * 1000 for i in range(9000)]
+TRACED = [f"traced-{i}" for i in range(20)]
+RECORDS = [f"{i}-" + "x" * 1000 for i in range(5000)]
+
+
+def with_an_interceptor(p):
+    with tempfile.NamedTemporaryFile("w") as settings:
+        print("interceptor.classes=Stamping", file=settings, flush=True)
+        program = ["java", "-XX:TieredStopAtLevel=1", "-cp", f"{RELEASE}/lib/*", f"{PROGRAMS}/Stamping.java"]
+        chosen = ["--topic", "traced", "--writer-command-config", settings.name]
+        done = subprocess.run([*program, *replay_args(p, "east", "west", *chosen)], capture_output=True, text=True)
+    need(done.returncode == 0, f"the replay with an interceptor failed: {done.stderr[-400:]}")
+    replay(p, "east", "west", "--topic", "traced")
+    log = values(p.west, "traced")
+    need(log == TRACED, f"after two replays the writer has {len(log)} records, and {len(twice(log))} of them twice")
+
+
+def interrupted(p):
+    """Returns how many records it had written."""
+    command = [TWINLOG, *replay_args(p, "east", "west", "--topic", "t")]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL) as running:
+        until(lambda: running.poll() is not None or values(p.west, "t"), "the replay's first commit")
+        need(running.poll() is None or CONTROL, f"the replay ended with {running.poll()} before the signal")
+        running.terminate()
+        began = time.monotonic()
+    # The writer would take 10 s or more to time an abandoned transaction out.
+    need(time.monotonic() - began < 8, f"SIGTERM took {time.monotonic() - began:.0f} s to end the replay")
+    return len(values(p.west, "t"))
 
 
 def check():
     with pair() as p:
         create(p, "t")
+        create(p, "traced")
         settle(p, "west")
         stop_mirroring(p, "east")
         bulk(p.east, "t", RECORDS)
+        bulk(p.east, "traced", TRACED)
         fail_over(p, "east")
         come_back(p, "east")
+        with_an_interceptor(p)
         if not CONTROL:
             subprocess.run(
-                ["java", "-cp", JARS, f"{PROGRAMS}/Quota.java", p.west, "200000"], check=True, capture_output=True
+                ["java", "-cp", JARS, f"{PROGRAMS}/Quota.java", p.west, "150000"], check=True, capture_output=True
             )
-        done = replay(p, "east", "west", "--all")
-        need(done == (0, {"replayed": len(RECORDS)}), f"the replay gives {done}")
+        before = interrupted(p)
+        code, done = replay(p, "east", "west", "--topic", "t")
+        need(code == 0, f"the replay gives {done}")
         need(values(p.west, "t") == RECORDS, "the writer does not have each record once and in order")
-        return "all are replayed"
+        return f"all are replayed once, {before} of them before the signal"
 
 
-main(check, known="The replay stopped", race=True)
+main(check)

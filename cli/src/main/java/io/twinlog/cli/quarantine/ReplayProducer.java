@@ -9,8 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -35,8 +36,13 @@ final class ReplayProducer implements AutoCloseable {
     private static final long SLOWEST_BYTES_A_MS = 2_000;
     private static final Duration SENDING = Duration.ofSeconds(2);
 
-    /** What a transaction still has to send when it stops taking records. */
-    private static final int WINDOW_BYTES = 256 << 10;
+    /** What a transaction still has to send when it stops taking records. A quota holds up each further request for longer. */
+    private static final int WINDOW_BYTES = 64 << 10;
+
+    /** By then Kafka's quotas have forgotten a burst. */
+    private static final long LONGEST_REST_MS = 11_000;
+
+    private static final int REST_A_THROTTLE = 10;
 
     private static final long SIGNAL_POLL_MS = 50;
 
@@ -44,19 +50,30 @@ final class ReplayProducer implements AutoCloseable {
     private final boolean compresses;
     private final Thread onSignal = new Thread(this::stop, "abort-replay");
     private volatile boolean stopping;
+    private final Metric throttle;
+
+    /** The longest that a quota held up the last transaction. */
+    private long throttledMs;
 
     /** @param largestBytes the most that must go in one transaction */
     ReplayProducer(Map<String, Object> writerSettings, CompressionType codec, long largestBytes) {
         Map<String, Object> settings = new HashMap<>(writerSettings);
         settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, Copies.TRANSACTIONAL_ID);
-        settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int)
+        settings.putIfAbsent(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int)
                 Math.min(600_000, TIMEOUT_MS + largestBytes / SLOWEST_BYTES_A_MS));
         settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, codec.name);
+        // A copy is known by its content, so one that an interceptor had changed would be written again.
+        settings.remove(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG);
         // The writer has the limits that count.
         settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, Integer.MAX_VALUE);
         settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, Long.MAX_VALUE / 2);
+        settings.put(ProducerConfig.METRICS_SAMPLE_WINDOW_MS_CONFIG, 1_000);
         compresses = codec != CompressionType.NONE;
         producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        throttle = producer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+                .findAny()
+                .orElseThrow();
         try {
             producer.initTransactions();
         } catch (KafkaException e) {
@@ -81,6 +98,7 @@ final class ReplayProducer implements AutoCloseable {
             List<List<ProducerRecord<byte[], byte[]>>> groups,
             BiPredicate<List<RecordMetadata>, Integer> stillRight,
             BiConsumer<String, String> refused) {
+        rest();
         checkRunning();
         Sending sending = new Sending();
         long began = System.nanoTime();
@@ -89,7 +107,11 @@ final class ReplayProducer implements AutoCloseable {
         try {
             do {
                 groups.get(sent++).forEach(sending::send);
-            } while (sent < groups.size() && !stopping && System.nanoTime() - began < SENDING.toNanos());
+                sending.awaitAtMost(WINDOW_BYTES);
+            } while (sent < groups.size()
+                    && !stopping
+                    && !isThrottled()
+                    && System.nanoTime() - began < SENDING.toNanos());
         } catch (KafkaException e) {
             // A send throws once an earlier one has failed.
             producer.flush();
@@ -97,7 +119,8 @@ final class ReplayProducer implements AutoCloseable {
                 throw e;
             }
         }
-        sending.awaitRoom(WINDOW_BYTES);
+        sending.awaitAtMost(0);
+        isThrottled();
         if (sending.failure != null && sending.refusals.isEmpty()) {
             throw new KafkaException(sending.failure);
         }
@@ -116,13 +139,11 @@ final class ReplayProducer implements AutoCloseable {
         final List<RecordMetadata> stored = Collections.synchronizedList(new ArrayList<>());
         final Map<String, String> refusals = new ConcurrentHashMap<>();
         volatile @Nullable Exception failure;
-        private final Semaphore room = new Semaphore(WINDOW_BYTES);
+        private long pendingBytes;
 
         void send(ProducerRecord<byte[], byte[]> record) {
-            int bytes = (int) Math.min(WINDOW_BYTES, Copies.bytes(record));
-            if (!awaitRoom(bytes)) {
-                return;
-            }
+            long bytes = Math.max(1, Copies.bytes(record));
+            count(bytes);
             try {
                 producer.send(record, (place, error) -> {
                     if (error == null) {
@@ -132,27 +153,44 @@ final class ReplayProducer implements AutoCloseable {
                     } else if (failure == null) {
                         failure = error;
                     }
-                    room.release(bytes);
+                    count(-bytes);
                 });
             } catch (KafkaException e) {
-                room.release(bytes);
+                count(-bytes);
                 throw e;
             }
         }
 
-        /** False if a signal came first. */
-        boolean awaitRoom(int bytes) {
+        private synchronized void count(long bytes) {
+            pendingBytes += bytes;
+            notifyAll();
+        }
+
+        /** Or until a signal comes. */
+        synchronized void awaitAtMost(long bytes) {
             try {
-                while (!stopping) {
-                    if (room.tryAcquire(bytes, SIGNAL_POLL_MS, TimeUnit.MILLISECONDS)) {
-                        return true;
-                    }
+                while (!stopping && pendingBytes > bytes) {
+                    wait(SIGNAL_POLL_MS);
                 }
             } catch (InterruptedException e) {
                 stopping = true;
             }
-            return false;
         }
+    }
+
+    private boolean isThrottled() {
+        throttledMs = Math.max(throttledMs, ((Number) throttle.metricValue()).longValue());
+        return throttledMs > 0;
+    }
+
+    /** Waits a quota out between transactions, where that holds up no reader and no timeout runs. */
+    private void rest() {
+        long until = System.nanoTime()
+                + TimeUnit.MILLISECONDS.toNanos(Math.min(LONGEST_REST_MS, REST_A_THROTTLE * throttledMs));
+        while (!stopping && until - System.nanoTime() > 0) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SIGNAL_POLL_MS));
+        }
+        throttledMs = 0;
     }
 
     /** Whether one topic's settings are the cause, so that the others can go on. */

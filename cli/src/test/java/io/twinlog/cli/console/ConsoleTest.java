@@ -47,6 +47,30 @@ class ConsoleTest {
     }
 
     @Test
+    void stalledConnectionsHoldUpNoOther() throws IOException {
+        URI url = URI.create(server.url());
+        List<Socket> stalled = new ArrayList<>();
+        try {
+            for (int i = 0; i < 16; i++) {
+                stalled.add(new Socket(url.getHost(), url.getPort()));
+                stalled.get(i).getOutputStream().write("GET / HT".getBytes(StandardCharsets.UTF_8));
+            }
+            assertThat(request("GET /", "localhost")).contains("200 OK");
+            // The first is still being served, so the answer did not wait for its end.
+            stalled.get(0)
+                    .getOutputStream()
+                    .write("TP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(stalled.get(0).getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("200 OK");
+        } finally {
+            for (Socket socket : stalled) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void aBrowserShowsADeadWriterAndKeepsUsersTextAsText(@TempDir Path dir) throws Exception {
         String page = render(dir);
 
