@@ -1,12 +1,12 @@
 # Group offsets can wait behind records on a slow lane
 
 IDs: K22
-State: open
+State: no bug
 Found by: a model testing the system at full size
 
 ## How it showed
 
-Once, under overload, a failover undid commits that were 5 to 9 s old.
+Once, under overload and before 0.3.0, a failover undid commits that were 5 to 9 s old. That broker's records were up to 21 s behind.
 
 ## Cause
 
@@ -14,8 +14,12 @@ Once, under overload, a failover undid commits that were 5 to 9 s old.
 
 ## Fix
 
-None. A lane of their own at all times would end it, at the price of one more stream between each pair of brokers. It was not built, since nothing here could show that it helps.
+None can help. Since 0.3.0 a commit counts only once all that was acknowledged before it has arrived, or a pipeline would lose results.
+The records that a commit queues behind on a lane are just those. On a lane of its own it would arrive sooner, and then wait as long for them.
+`safe_offsets_age_ms` shows that wait. The 5 s are promised for a healthy link only.
+
+This is reasoned, and was not run at full size. A commit in a transaction waits only for its own partitions; when it is undone, so are its results.
 
 ## Test
 
-None: no way is known to make a lane slow without its noticing, short of overloading a full-size pair.
+`CausesIT.offsetsAndDeletionsWaitBehindAStalledPartitionAndThenFollow` has the commit arrive, and wait.

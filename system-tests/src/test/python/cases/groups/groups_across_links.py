@@ -1,9 +1,11 @@
 """Groups read a topic of the link "us", whose mirror is behind when east dies. Its failover comes last. After the rejoin and
 the failback no offset may lie past its cut, whether the group is in another link or in none. And a group whose name both
 links match belongs to "eu", so its commits must stand while "us" has the other writer. No other link's
-listener serves it, and no new link takes it."""
+listener serves it, and no new link takes it. An offset that crosses after the rejoin is not held to the old cut,
+also while "us" is disarmed."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 
@@ -30,6 +32,22 @@ def strays(p, group):
     except Short as refused:
         need(f"Link eu already has the groups {group}" in str(refused), str(refused))
     return wrong
+
+
+def served_while_disarmed(p, offset):
+    """A bare commit, so that it has no epoch."""
+    commit(p.east, "eu.late", "us.pay", offset)
+    p.command("switchover", p.west, "--link", "eu")
+    consumer = Consumer({"bootstrap.servers": p.west, "group.id": "eu.late", **QUIET})
+    served = {consumer.committed([TopicPartition("us.pay", 0)], 60)[0].offset}
+    with ThreadPoolExecutor() as pool:
+        change = pool.submit(p.command, "link alter", p.west, "--link", "us", "--groups", r".*\.(report|audit)")
+        while not change.done():
+            served.add(consumer.committed([TopicPartition("us.pay", 0)], 60)[0].offset)
+            time.sleep(0.01)
+        change.result()
+    await_ready(p.east, "us", "eu")
+    return served
 
 
 def check():
@@ -77,8 +95,11 @@ def check():
             time.sleep(0.05)
 
         wrong = strays(p, "eu.report")
+        late = served_while_disarmed(p, cut + 500)
+        need(late == {cut + 500}, f"after a commit of {cut + 500}, with the cut at {cut}, it served {sorted(late)}")
 
-        p.command("switchover", p.east, "--link", "us")
+        for name in ("eu", "us"):
+            p.command("switchover", p.east, "--link", name)
         offsets = {group: stored(p.east, group, "us.pay") for group in ("eu.fraud", "unlinked")}
         need(
             set(offsets.values()) == {cut} and served == {300},

@@ -7,6 +7,7 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.Start;
 import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One link's {@link Note}s in one coordinator. Valid only inside one of its operations. */
 final class Notes {
+    private static final Note REJOIN = Note.on(Note.Kind.REJOINED, "");
+
     private final Shard shard;
     private final String holder;
 
@@ -60,6 +63,23 @@ final class Notes {
         if (get(note) != null) {
             records.add(GroupRecords.deletion(holder, note.stored()));
         }
+    }
+
+    /** Whether the old writer has lowered its offsets to this generation's cuts. It then stays so if the link is disarmed. */
+    boolean hasRejoined() {
+        return shard.link().state().arming() == Arming.ARMED || isRejoinNoted();
+    }
+
+    void noteRejoin(List<CoordinatorRecord> records) {
+        if (shard.takesNotes() && hasRejoined() && !isRejoinNoted()) {
+            Position generation = new Position(shard.link().generation(), -1);
+            put(REJOIN, new Commit(generation, "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID), records);
+        }
+    }
+
+    private boolean isRejoinNoted() {
+        Commit noted = get(REJOIN);
+        return noted != null && noted.offset() == shard.link().generation();
     }
 
     List<Note> all() {
@@ -124,6 +144,7 @@ final class Notes {
         Group group = shard.group(note.group());
         return switch (note.kind()) {
             case START -> isNeededStart(note, group, retentionMs);
+            case REJOINED -> isRejoinNoted();
             case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case GUEST, BEHIND, OUTLIVED -> group != null;

@@ -80,7 +80,7 @@ final class Settlement {
                     "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
                     link.name());
         }
-        GroupMark mark = GroupMark.settled(cuts, reader.mark(), System.currentTimeMillis());
+        GroupMark theirs = reader.mark();
         if (isShort && reader.hasLostTail(link)) {
             var known = reader.ledger().copy(reader.ledger().names());
             coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
@@ -93,7 +93,7 @@ final class Settlement {
             if (!shard.knowsNotes()) {
                 shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
             }
-            records.add(shard.marking(mark));
+            records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));
             shard.sessions().start();
             return Done.DONE;
         }));

@@ -7,7 +7,6 @@ import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
-import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
@@ -146,7 +145,7 @@ final class StoredOffsets {
             old = crossed
                     && (commit.hasEpoch()
                             ? EpochBands.bandOf(commit.position().leaderEpoch()) < cuts.generation()
-                            : topics.link().state().arming() != Arming.ARMED);
+                            : !topics.notes().hasRejoined());
         }
         return old ? CommitLimit.of(cuts, partition, cuts.generation() - 1) : new CommitLimit.None();
     }

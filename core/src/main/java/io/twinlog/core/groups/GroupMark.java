@@ -10,9 +10,12 @@ import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Malformed;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +74,19 @@ public record GroupMark(
         return group.startsWith(GROUP_PREFIX);
     }
 
-    /** The mark of a promotion. {@code previous} is the old writer's. */
-    public static GroupMark settled(Cuts cuts, @Nullable GroupMark previous, long wallMillis) {
-        Failover earlier = previous == null ? null : previous.failover();
+    /**
+     * The mark of a promotion.
+     *
+     * @param previous the other cluster's
+     * @param own this cluster's, which knows more if it takes the link back
+     */
+    public static GroupMark settled(Cuts cuts, @Nullable GroupMark previous, @Nullable GroupMark own, long wallMillis) {
+        Failover earlier = Stream.of(previous, own)
+                .filter(Objects::nonNull)
+                .map(GroupMark::failover)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingInt(Failover::generation))
+                .orElse(null);
         return new GroupMark(
                 true, cuts.generation(), cuts.lossy() ? new Failover(cuts.generation(), wallMillis) : earlier);
     }

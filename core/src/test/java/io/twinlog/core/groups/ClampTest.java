@@ -155,11 +155,21 @@ class ClampTest {
 
     @Test
     void aSwitchoverHandsOnWhenTheLastFailoverWas() {
-        GroupMark failedOver = GroupMark.settled(CUTS, null, 1000);
+        GroupMark failedOver = GroupMark.settled(CUTS, null, null, 1000);
 
         GroupMark switched = GroupMark.settled(
-                new Cuts(6, false, Positions.NONE, Set.of()), GroupMark.of(failedOver.toCommit(1000)), 2000);
+                new Cuts(6, false, Positions.NONE, Set.of()), GroupMark.of(failedOver.toCommit(1000)), null, 2000);
 
         assertThat(switched).isEqualTo(new GroupMark(true, 6, new GroupMark.Failover(5, 1000)));
+    }
+
+    @Test
+    void aTakeBackRemembersTheFailoverThatTheOtherClusterNeverMarked() {
+        GroupMark theirs = new GroupMark(true, 4, new GroupMark.Failover(2, 500));
+        GroupMark own = GroupMark.settled(CUTS, theirs, null, 1000);
+
+        GroupMark back = GroupMark.settled(new Cuts(7, false, Positions.NONE, Set.of()), theirs, own, 2000);
+
+        assertThat(back.failover()).isEqualTo(new GroupMark.Failover(5, 1000));
     }
 }
