@@ -97,7 +97,7 @@ final class BrokerBeats {
             throw new NoAnswer("broker " + broker.brokerId() + " does not mirror generation "
                     + call.source().generation());
         }
-        effects.hear(link, call.safe());
+        effects.hear(link, call.safe(), extents(call.source()).reportedNanos(call.after()));
         return extents(call.source()).report(view, link, call.after(), 0);
     }
 

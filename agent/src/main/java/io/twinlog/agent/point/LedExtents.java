@@ -35,6 +35,8 @@ final class LedExtents {
     private List<Watched> watched = List.of();
     private Map<PartitionId, Extent> extents = Map.of();
     private long leaders;
+    private @Nullable Long lastNumber;
+    private long lastNanos;
 
     private static final class Watched {
         final Led led;
@@ -79,7 +81,15 @@ final class LedExtents {
                 }
             }
         }
-        return new Report(sent.next(after, extents), leaders, commitMs);
+        Report report = new Report(sent.next(after, extents), leaders, commitMs);
+        lastNumber = report.changes().number();
+        lastNanos = System.nanoTime();
+        return report;
+    }
+
+    /** When that report was made; null unless it is the last. */
+    synchronized @Nullable Long reportedNanos(@Nullable Long number) {
+        return number != null && number.equals(lastNumber) ? lastNanos : null;
     }
 
     private boolean isListed(ImageLayout now) {

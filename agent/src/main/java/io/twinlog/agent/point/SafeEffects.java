@@ -61,7 +61,8 @@ final class SafeEffects implements Effects {
         }
     }
 
-    void hear(Link link, Safe safe) {
+    /** @param beforeNanos a time before the driver spoke, or null. Counted from its arrival, an age would lose the call's delay. */
+    void hear(Link link, Safe safe, @Nullable Long beforeNanos) {
         Source source = followed(link);
         long restore = restore(link);
         if (Objects.requireNonNullElse(safe.restore(), restore) != restore) {
@@ -75,7 +76,9 @@ final class SafeEffects implements Effects {
             safe.offsets().byPartition().forEach((log, mark) -> offsets.merge(log, mark, Mark::max));
             return new Heard(source, restore, offsets, safe.starts());
         });
-        keep(source, System.nanoTime(), safe.keptAgeMs());
+        if (beforeNanos != null) {
+            keep(source, beforeNanos, safe.keptAgeMs());
+        }
     }
 
     /** Takes in what this broker has found as the driver. */
