@@ -15,7 +15,12 @@ A store keeps its changelog's offset without an epoch, and only exactly-once wit
 ## Fix
 
 With a gap in the offsets, both ledgers stayed wrong. Also answering "out of range" inside the gap mended the first, but [the gap broke the rejoin](own-positions.md). Hiding the truncation would leave a wrong global table.
-Nothing was tried for the join, whose checkpoint is not past the cut. The failover's runbook says to wipe `state.dir`.
+
+A second trial had no gap. After a failover it answered "out of range" to each process's restore consumer, until that had read the changelog from its start. That mended the join and the old disk.
+The transactional stores stayed wrong: their checkpoint was not below the changelog's end, so Streams took them for restored, and fetched nothing. An old disk in that state would pass too.
+It was not kept. It knows a process only by Streams' default `client.id`, and only in the leader's memory, so each later election would have every store rebuilt.
+
+The failover's runbook says to wipe `state.dir`.
 
 ## Test
 
