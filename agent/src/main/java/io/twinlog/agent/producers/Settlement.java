@@ -17,6 +17,7 @@ import io.twinlog.core.producers.Judge.Stage;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.Sighting;
 import io.twinlog.core.producers.Succession;
+import io.twinlog.core.producers.TransactionalId.State;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -98,7 +99,11 @@ final class Settlement {
             if (last != null && last.unfinished() != null) {
                 return crossed(ours, last, exact);
             }
-            return ours == null || mayReplace(ours) ? carried(succession, ours, latest.get(name)) : null;
+            Logged newest = latest.get(name);
+            if (ours == null || isStray(ours, newest)) {
+                return carried(succession, null, newest);
+            }
+            return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
     }
 
@@ -223,6 +228,20 @@ final class Settlement {
         }
         return ours.id().mark() != null
                 || (ours.id().isIdle() && ours.id().producerId() != theirs.id().producerId());
+    }
+
+    /** A standby of some topics lets any ID start. One that did nothing more has been succeeded if the link's writer used it later. */
+    private boolean isStray(Entry ours, @Nullable Logged theirs) {
+        return first
+                && theirs != null
+                && ours.id().mark() == null
+                && ours.id().state() == State.EMPTY
+                && ours.renewal() == null
+                && ours.id().producerId() != theirs.entry().id().producerId()
+                && theirs.sighting().used()
+                && link.spec().id().equals(theirs.sighting().link())
+                && theirs.entry().unfinished() == null
+                && theirs.entry().updatedMs() > ours.updatedMs();
     }
 
     /** An ID in use here always stays. When settling is repeated, the dormant shadow may be older than other marks too. */
