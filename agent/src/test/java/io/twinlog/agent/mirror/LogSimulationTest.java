@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -22,11 +23,17 @@ class LogSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
     private static final long SEEDS = Long.getLong("simulation.seeds", 1000);
     private static final long SCENE_SEEDS = 20;
-    private static final int THREADS = Integer.getInteger("simulation.threads", 4);
-    private static final String WEAKENINGS = System.getProperty(
-            "simulation.weaken",
-            "COMPACTION_ON_A_LOST_MARKER|RESTORED_WRITER_IS_FOLLOWED|COPY_LACKS_ITS_HEAD|SHORT_COPY_IS_OPENED"
-                    + "|LOST_MARK_IS_STILL_REQUIRED|NOTE_SHORTENS_AN_EMPTY_LOG");
+    private static final int THREADS = Integer.getInteger(
+            "simulation.threads", Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+
+    /** The seed that last found each is tried first, since each thread of a search loads and compiles its own Kafka. */
+    private static final Map<SimWeakening, Long> FOUND_BY = Map.of(
+            SimWeakening.COMPACTION_ON_A_LOST_MARKER, 447L,
+            SimWeakening.RESTORED_WRITER_IS_FOLLOWED, 170L,
+            SimWeakening.COPY_LACKS_ITS_HEAD, 52L,
+            SimWeakening.SHORT_COPY_IS_OPENED, 4L,
+            SimWeakening.LOST_MARK_IS_STILL_REQUIRED, 36L,
+            SimWeakening.NOTE_SHORTENS_AN_EMPTY_LOG, 3L);
 
     private record Failure(long seed, String story) {}
 
@@ -66,18 +73,28 @@ class LogSimulationTest {
     }
 
     static Stream<SimWeakening> weakenings() {
+        String chosen = System.getProperty("simulation.weaken");
         return Stream.of(SimWeakening.values())
-                .filter(weakening ->
-                        weakening != SimWeakening.NONE && weakening.name().matches(WEAKENINGS));
+                .filter(weakening -> chosen == null
+                        ? FOUND_BY.containsKey(weakening)
+                        : weakening != SimWeakening.NONE && weakening.name().matches(chosen));
     }
 
     @ParameterizedTest
     @MethodSource("weakenings")
     void aPromiseBreaksWithoutAFix(SimWeakening weakening) throws Exception {
-        List<Failure> failures = search(weakening);
+        long likeliest = FOUND_BY.getOrDefault(weakening, FIRST_SEED);
+        Optional<String> broken = run(weakening, likeliest);
+        List<Failure> failures = broken.isPresent() ? List.of(new Failure(likeliest, broken.get())) : search(weakening);
 
         assertThat(failures).isNotEmpty();
         System.out.println(weakening + ": " + failures.get(0));
+    }
+
+    private static Optional<String> run(SimWeakening weakening, long seed) throws Exception {
+        try (LogSimulation simulation = new LogSimulation(weakening)) {
+            return simulation.run(seed);
+        }
     }
 
     /** Ends at the first failure. One that is not expected is shrunk. */
