@@ -24,6 +24,11 @@ def check():
             producer.produce("pay", f"{n} debit", partition=0)
             producer.produce("pay", f"{n} credit " + "x" * 200_000, partition=1)
             producer.commit_transaction(30)
+            if n == 4:
+                until(lambda: len(values(p.west, "pay", 2)) == 10, "the standby shows the first transactions")
+        producer = Producer({"bootstrap.servers": p.east, **QUIET})
+        producer.produce("pay", "plain", partition=0)
+        need(producer.flush(30) == 0, "inconclusive: the plain record")
         if CONTROL:
             settle(p, "west")
         time.sleep(1)
@@ -43,12 +48,14 @@ def check():
         )
         say(p.command("link restore-topic", p.west, "--topic", "pay", "--as", "saved"))
         seen = Counter(v.split()[0] for v in values(p.west, "saved", 2))
+        need(set(live) <= set(seen), "the restored topic lacks what the standby had shown")
+        plain = seen.pop("plain", 0)
         torn = [n for n, parts in seen.items() if parts == 1]
         need(
             not torn,
             f"a read-committed consumer sees {len(seen)} transactions, {len(torn)} of them a debit without its credit",
         )
-        return f"{len(seen)} transactions, all whole"
+        return f"{len(seen)} transactions, all whole, and {plain} plain record after them"
 
 
-main(check, known="a debit without its credit")
+main(check)

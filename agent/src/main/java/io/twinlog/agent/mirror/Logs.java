@@ -10,6 +10,7 @@ import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
@@ -63,6 +65,12 @@ final class Logs {
                 .map(entry -> new Lineage.Era(entry.epoch(), entry.startOffset()))
                 .toList();
         return new Lineage(log.logStartOffset(), end, eras);
+    }
+
+    static MemoryRecords inMemory(RecordBatch batch) {
+        ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
+        batch.writeTo(bytes);
+        return MemoryRecords.readableRecords(bytes.flip());
     }
 
     /** Where a log ends. One whose records are all deleted mostly still knows the epoch of the last. */
