@@ -1,7 +1,7 @@
 # A stuck reader of the old writer gets zeros
 
 IDs: K46
-State: open
+State: fixed
 Found by: a model testing rejoins in the drill
 
 ## How it showed
@@ -14,13 +14,16 @@ Kafka hands the socket the file's own pages, and a truncation fills the rest of 
 
 ## Fix
 
-None was built. [The options](../answers-on-their-way.md) were weighed again. Only a copy of every answer, or of each kept segment at a rejoin, prevents it. The first slows all reads of the writer,
-and the second copies up to a gigabyte a partition.
+A direct write takes a page out of the file's cache, and leaves it to the sockets that hold it. So before a rejoin truncates a log, `SentPages` writes the block at the cut
+again, unchanged, with `O_DIRECT`. [The earlier options](../answers-on-their-way.md) all copied answers or segments.
+
+It is left out where the file system has no direct writes, and where the cut lies in the last block of a segment that is not the active one. A standby's follower can still get
+such an answer at a cut, and fetches again.
 
 ## Test
 
-The case `unread_answer` is expected to fail.
+The case `unread_answer`, which was an expected failure before.
 
 ## Cost
 
-None.
+One synchronous write of a block for each replica that a rejoin truncates.

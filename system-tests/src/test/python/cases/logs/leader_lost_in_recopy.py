@@ -1,18 +1,20 @@
-"""The standby copies a log again, and the leader that keeps the earlier copy dies half-way. Then the writer dies.
-The partition should open with all that had crossed, but no other replica has the earlier copy.
+"""The standby copies a log again, and its leader dies half-way. So does the writer.
+The partition must open with all that had crossed, from the earlier copy that a follower has kept.
 """
 
 import json
 import os
 
-from lib import attempt, main, need, pair, until, write
+from lib import attempt, main, need, pair, read, until, write
 from logs import create, extent, state, trim
+
+VALUES = [f"{i}-" + "x" * 100_000 for i in range(400)]
 
 
 def check():
     with pair(brokers=2) as p:
         create(p, "t", {"min.insync.replicas": "1"})
-        write(p.east, "t", ["x" * 100_000] * 400, **{"batch.num.messages": 1})
+        write(p.east, "t", VALUES, **{"batch.num.messages": 1})
         p.settle()
         trim(p.east, "t", 390)
         until(lambda: extent(p.west, "t") == (390, 400), "the standby has followed the deletion")
@@ -28,10 +30,13 @@ def check():
         keeper = state(p.west, "t").leader
         p.act("stop", f"west/{keeper}")
         live = p.west.split(",")[keeper % 2]
+        need(extent(live, "t")[1] < 400, "inconclusive: the new copy was whole already")
         report = json.loads(attempt("failover", "--bootstrap-server", live, "--json").stdout)
         need("pending" in report, f"inconclusive: {report}")
         need("t-0" not in report["pending"], "the partition stays closed")
-        return "the partition opened"
+        write(live, "t", ["after"])
+        need(read(live, "t") == VALUES[390:] + ["after"], f"the failover opened {extent(live, 't')}")
+        return "the follower's earlier copy was put back"
 
 
-main(check, known="the partition stays closed")
+main(check)

@@ -1,6 +1,6 @@
 """A reader leaves an answer in its socket from before a failover until after the rejoin. The answer must not change.
 
-Without TLS Kafka hands the socket the file's own pages, and the rejoin's truncation fills the rest of one with zeros.
+Without TLS Kafka hands the socket the file's own pages, and a plain truncation fills the rest of one with zeros.
 """
 
 import select
@@ -44,5 +44,4 @@ def check():
         return "the answer stayed as it was sent"
 
 
-# Whether a socket shares the file's pages is up to the kernel.
-main(check, known="the answer changed", race=True)
+main(check)

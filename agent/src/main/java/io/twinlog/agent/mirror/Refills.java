@@ -42,7 +42,7 @@ public final class Refills {
 
     /**
      * @param lastEpoch of the source's record before that offset
-     * @param replaced the whole copy that one replica keeps meanwhile, if it is still a prefix of the source
+     * @param replaced the whole copy that its replicas keep meanwhile, if it is still a prefix of the source
      * @param gapless whether the source is not compacted, so that the copy is whole where the old one ended
      */
     record Refill(long wholeAt, int lastEpoch, ReplacedCopies.@Nullable Kept replaced, boolean gapless) {
@@ -78,7 +78,7 @@ public final class Refills {
         this.gaps = gaps;
         this.broker = broker;
         this.absences = absences;
-        replaced = new ReplacedCopies(broker, this);
+        replaced = new ReplacedCopies(broker, this, gaps);
     }
 
     private static String key(PartitionId id) {
@@ -124,11 +124,12 @@ public final class Refills {
     /** Blocks until it is stored how far each of these logs must get. Those that are whole are kept meanwhile. */
     synchronized void begin(Link link, List<Plan> plans, Predicate<Plan> gapless, Set<Leader> whole) {
         Map<String, String> changes = new HashMap<>();
+        Map<Leader, ReplacedCopies.Kept> copies = replaced.keep(link, whole);
         for (Plan plan : plans) {
             Leader leader = plan.copy().leader;
             Optional<Refill> earlier = stored(link, leader);
             Optional<ReplacedCopies.Kept> kept =
-                    whole.contains(leader) ? replaced.keep(leader) : earlier.map(Refill::replaced);
+                    whole.contains(leader) ? Optional.ofNullable(copies.get(leader)) : earlier.map(Refill::replaced);
             long wholeAt = gapless.test(plan)
                     ? Math.max(
                             plan.alignment().keepBelow(),

@@ -2,25 +2,36 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.mirror.Lineage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -33,18 +44,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a whole copy of a log while a new one is made, since part of the new one is of no use to a failover. The
- * leader hard-links its segments into a folder beside them. A cut that finds the new copy partial puts the old one back.
+ * Keeps a whole copy of a log while a new one is made, since part of the new one is of no use to a failover. Each
+ * replica that is level hard-links its segments into a folder beside them. A cut that finds the new copy partial puts the old one back.
  */
 final class ReplacedCopies {
     private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final String FOLDER = "twinlog-replaced";
+    private static final String SIZE = ".size-";
     private static final long FOLLOWERS_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final Logger LOG = LoggerFactory.getLogger(ReplacedCopies.class);
 
     private final Broker broker;
     private final Refills refills;
+    private final InheritedGaps gaps;
     /** Folders that had no refill at the last look. One may have been just about to begin. */
     private final Set<Path> unneeded = ConcurrentHashMap.newKeySet();
 
@@ -58,34 +71,116 @@ final class ReplacedCopies {
         }
     }
 
-    ReplacedCopies(Broker broker, Refills refills) {
+    /** To a follower, before its leader is emptied. */
+    record KeepCopies(List<Offer> offers) implements Call<Done> {}
+
+    record Offer(String topic, PartitionId id, Kept kept) {}
+
+    ReplacedCopies(Broker broker, Refills refills, InheritedGaps gaps) {
         this.broker = broker;
         this.refills = refills;
+        this.gaps = gaps;
+        broker.calls().serve(KeepCopies.class, Access.NODE, (call, caller) -> {
+            call.offers().forEach(this::keepIfLevel);
+            return Done.DONE;
+        });
     }
 
-    /** Returns nothing if this file system cannot keep it. */
-    Optional<Kept> keep(Leader leader) {
-        UnifiedLog log = leader.log();
+    /** Blocks. Leaves out a log whose file system cannot keep it. A follower that fails or is slow only has no copy. */
+    Map<Leader, Kept> keep(Link link, Set<Leader> leaders) {
+        Map<Leader, Kept> all = new HashMap<>();
+        Map<Integer, List<Offer>> byFollower = new TreeMap<>();
+        leaders.forEach(leader -> keep(leader.log()).ifPresent(kept -> all.put(leader, kept)));
+        if (broker.protocolWith(link) >= ProtocolVersion.FOURTH) {
+            all.forEach((leader, kept) -> leader.followers().stream()
+                    .filter(Predicate.not(leader.absentFollowers()::contains))
+                    .forEach(follower -> byFollower
+                            .computeIfAbsent(follower, id -> new ArrayList<>())
+                            .add(new Offer(leader.name().topic(), leader.id(), kept))));
+        }
+        Futures.await(Futures.all(byFollower.entrySet().stream()
+                .map(offers -> broker.network()
+                        .call(
+                                new Address.Broker(offers.getKey()),
+                                new KeepCopies(offers.getValue()),
+                                Attachments.TIMEOUT)
+                        .exceptionally(failure -> Done.DONE))
+                .toList()));
+        return all;
+    }
+
+    private void keepIfLevel(Offer offer) {
+        Logs.partition(broker, new TopicPartition(offer.topic(), offer.id().index()))
+                .map(Partition::localLogOrException)
+                .filter(log -> LinkView.id(log).equals(offer.id()) && !gaps.isHalfCopied(log))
+                .ifPresent(log -> keep(
+                        log,
+                        own -> own.end().equals(offer.kept().end())
+                                && own.start() <= offer.kept().start()));
+    }
+
+    private Optional<Kept> keep(UnifiedLog log) {
+        return keep(log, own -> true);
+    }
+
+    private Optional<Kept> keep(UnifiedLog log, Predicate<Kept> wanted) {
         Path all = folder(log);
         try {
             synchronized (Internals.lock(log)) {
                 Lineage lineage = Logs.lineage(log);
                 Position end = lineage.position(lineage.end());
+                Kept kept = new Kept(lineage.start(), end);
+                if (!wanted.test(kept)) {
+                    return Optional.empty();
+                }
+                if (log.activeSegment().size() > 0) {
+                    log.roll();
+                }
                 unneeded.remove(all);
                 Utils.delete(all.toFile());
                 Path draft = Files.createDirectories(all.resolve("draft"));
                 for (LogSegment segment : log.logSegments()) {
-                    Path file = segment.log().file().toPath();
-                    segment.log().flush();
-                    Files.createLink(draft.resolve(file.getFileName()), file);
+                    if (segment != log.activeSegment()) {
+                        Path file = segment.log().file().toPath();
+                        segment.log().flush();
+                        Files.createLink(draft.resolve(file.getFileName() + SIZE + segment.size()), file);
+                    }
                 }
                 Utils.flushDir(draft);
                 Utils.atomicMoveWithFallback(draft, folder(log, end));
-                return Optional.of(new Kept(lineage.start(), end));
+                return Optional.of(kept);
             }
         } catch (IOException | UnsupportedOperationException e) {
-            LOG.warn("Could not keep the old copy of {}: {}", leader.name(), e.toString());
+            LOG.warn("Could not keep the old copy of {}: {}", log.topicPartition(), e.toString());
             return Optional.empty();
+        }
+    }
+
+    /** Empties a log that keeps a copy, if a truncation leaves it no record anyway: Kafka would shorten a shared file. */
+    static boolean emptyInstead(Partition partition, long offset) {
+        UnifiedLog log = partition.log().getOrElse(() -> null);
+        boolean empties = log != null
+                && offset <= log.logStartOffset()
+                && offset < log.logEndOffset()
+                && Files.isDirectory(folder(log));
+        if (empties) {
+            partition.truncateFullyAndStartAt(offset, false, Optional.empty());
+        }
+        return empties;
+    }
+
+    /** Any other truncation spoils the copy. Release 0.3.0 put no size in a file's name. */
+    private static boolean isIntact(Path copy) {
+        try {
+            for (Path segment : segments(copy)) {
+                String name = segment.getFileName().toString();
+                if (name.contains(SIZE) && !name.endsWith(SIZE + Files.size(segment))) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException missing) {
+            return false;
         }
     }
 
@@ -93,7 +188,7 @@ final class ReplacedCopies {
     Optional<Kept> needed(Link link, Leader leader) {
         return refills.stored(link, leader)
                 .map(Refills.Refill::replaced)
-                .filter(kept -> Files.isDirectory(folder(leader.log(), kept.end())) && refills.isPartial(link, leader));
+                .filter(kept -> isIntact(folder(leader.log(), kept.end())) && refills.isPartial(link, leader));
     }
 
     /**
@@ -116,6 +211,8 @@ final class ReplacedCopies {
             for (Path segment : segments) {
                 append(segment, leader, mayChange);
             }
+            // What it copied meanwhile as a follower is gone.
+            gaps.truncated(leader.log());
             while (leader.log().highWatermark() < leader.log().logEndOffset()) {
                 check(leader.leads());
                 LockSupport.parkNanos(POLL_NANOS);
@@ -155,9 +252,7 @@ final class ReplacedCopies {
         FileRecords file = FileRecords.open(segment.toFile(), false);
         try {
             for (RecordBatch batch : file.batches()) {
-                ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
-                batch.writeTo(bytes);
-                MemoryRecords records = MemoryRecords.readableRecords(bytes.flip());
+                MemoryRecords records = Logs.inMemory(batch);
                 check(leader.shared(mayChange, () -> leader.append(records, leader.localEpoch())));
                 leader.wakeReaders();
             }

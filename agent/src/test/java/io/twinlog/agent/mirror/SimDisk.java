@@ -186,6 +186,10 @@ public final class SimDisk {
                 .open();
     }
 
+    public static long size(Path name) throws IOException {
+        return existing(name.toFile()).size();
+    }
+
     public static boolean isRegularFile(Path name, LinkOption... options) {
         return isFile(name.toFile());
     }

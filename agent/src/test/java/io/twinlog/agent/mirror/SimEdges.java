@@ -86,7 +86,10 @@ public final class SimEdges {
         return CompletableFuture.supplyAsync(
                 () -> to instanceof Address.Controller
                         ? running.cluster.control(call)
-                        : peer().anyBroker().serve(call),
+                        : (to instanceof Address.Broker own
+                                        ? running.cluster.brokers.get(own.id() - 1)
+                                        : peer().anyBroker())
+                                .serve(call),
                 workers());
     }
 

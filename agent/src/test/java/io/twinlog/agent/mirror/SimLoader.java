@@ -42,6 +42,7 @@ final class SimLoader extends ClassLoader {
             "Feed.start",
             "Feeds.steer",
             "Homecoming.claim",
+            "SentPages.detach",
             // The simulation decides what a loss of power takes.
             "Utils.flushDir",
             "Utils.flushDirIfExists",

@@ -1,0 +1,56 @@
+package io.twinlog.agent.mirror;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a truncation out of answers that have been sent and not yet read. Without TLS a socket holds the file's own
+ * pages, and Linux fills the rest of the last one with zeros. A direct write takes a page out of the file's cache, so the
+ * block at the cut is first written again as it is.
+ */
+final class SentPages {
+    private SentPages() {}
+
+    /** Comes just before a truncation to the offset, with no append in between. */
+    static void detach(UnifiedLog log, long offset) {
+        try {
+            // The lock keeps the cleaner from swapping the file.
+            synchronized (Internals.lock(log)) {
+                for (var segment : log.logSegments(offset, offset + 1)) {
+                    FileRecords.LogOffsetPosition cut = segment.translateOffset(offset);
+                    if (cut != null && cut.position > 0) {
+                        rewrite(segment.log().file().toPath(), cut.position, segment == log.activeSegment());
+                    }
+                }
+            }
+        } catch (IOException | UnsupportedOperationException e) {
+            // The truncation is needed all the same, and some file systems have no direct writes.
+            LoggerFactory.getLogger(SentPages.class)
+                    .info("Unread answers from {} may end in zeros: {}", log.topicPartition(), e.toString());
+        }
+    }
+
+    /** A last block is filled up with zeros, which after a crash Kafka removes only from the active segment. */
+    private static void rewrite(Path segment, long position, boolean active) throws IOException {
+        int size = (int) Files.getFileStore(segment).getBlockSize();
+        long start = position - position % size;
+        ByteBuffer block =
+                ByteBuffer.allocateDirect(2 * size).alignedSlice(size).limit(size);
+        try (FileChannel cached = FileChannel.open(segment);
+                FileChannel direct = FileChannel.open(segment, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
+            Utils.readFully(cached, block, start);
+            if (active || !block.hasRemaining()) {
+                direct.write(block.rewind(), start);
+            }
+        }
+    }
+}
