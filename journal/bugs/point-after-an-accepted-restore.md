@@ -25,4 +25,4 @@ The cases `accepted_restore` and `restored_writer_lacks` fail on 0.3.0. The log 
 ## Cost
 
 The standby cannot be promoted from a second or two after the acceptance until it has a new point. A failover before that opens the standby's own copy.
-A restore that was accepted under 0.3.0 is not known, and its point stays where it is.
+A restore that was accepted under 0.3.0 is found in the writer's history once all nodes are upgraded, and the standby rejoins then. Only a scene of the simulation shows that.

@@ -2,6 +2,7 @@
 
 Since the backup the topic was changed to cleanup.policy=delete, and has been given records that must all stay.
 SETTING=retention does the same with retention.ms, raised since the backup. CONTROL=1 takes the backup after the change.
+Another topic is the same on both clusters, until the restored writer's retention expires it.
 """
 
 import os
@@ -10,9 +11,11 @@ import time
 from confluent_kafka import Producer
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
 
-from lib import QUIET, admin, attempt, main, named, need, pair, read, say, until
+from lib import QUIET, admin, attempt, main, named, need, pair, read, say, until, write
+from logs import configure, extent
 from nodes import checked
 
+SAME = named("same", 0, 20)
 KEY, OLD, NEW = (
     ("retention.ms", "3600000", "-1")
     if os.environ.get("SETTING") == "retention"
@@ -38,6 +41,8 @@ def check():
         east.create_topics(
             [NewTopic("t", 1, 1, config={KEY: OLD, "segment.ms": "1000", "min.cleanable.dirty.ratio": "0.01"})]
         )["t"].result(30)
+        p.topics(same=1)
+        write(p.east, "same", SAME)
         p.settle()
         if not os.environ.get("CONTROL"):
             p.act("backup", "east")
@@ -61,7 +66,9 @@ def check():
         p.act("restore", "east")
         p.act("start", "east")
         until(lambda: "writer-restored" in checked(p.west)[1], "the restore is noticed")
-        time.sleep(3)
+        configure(p.east, "same", {"retention.ms": "1"})
+        until(lambda: extent(p.east, "same")[0] == len(SAME), "the restored writer has expired records")
+        time.sleep(5)
         held = setting(p.west)
         say("while the copies are held, the standby has", KEY, "=", held, "and", len(read(p.west, "t")), "records")
         p.command("failover", p.west, "--depose-live-writer")
@@ -77,6 +84,7 @@ def check():
             f"the standby's copy was chosen, but its {KEY} went back from {NEW} to {held}: the new writer has {left[0]} of "
             f"{len(values)} acknowledged records, the old one {left[1]}, and {saved} are in quarantine",
         )
+        need(read(p.west, "same") == SAME, "the chosen copy lost what the restored writer's retention had expired")
         return "the standby's copy stands whole"
 
 

@@ -5,7 +5,7 @@ What the backup lacks must go to the standby's quarantine, and a switchover must
 
 import time
 
-from lib import committed, main, named, need, pair, read, until
+from lib import committed, main, named, need, pair, read, until, write
 from logs import (
     await_marks,
     await_ready,
@@ -13,6 +13,7 @@ from logs import (
     exported,
     extent,
     transact,
+    trim,
 )
 from nodes import checked, restart
 
@@ -21,7 +22,8 @@ PAID = ("t", "u")
 
 def check():
     with pair() as p:
-        p.topics(t=1, u=1)
+        p.topics(t=1, u=1, same=1)
+        write(p.east, "same", named("same", 0, 20))
         transact(p.east, PAID, named("base", 0, 5))
         commit(p.east, "g", "t", 4)
         p.settle()
@@ -34,7 +36,9 @@ def check():
         p.act("restore", "east")
         p.act("start", "east")
         until(lambda: "writer-restored" in checked(p.east)[1], "the restore is noticed")
+        trim(p.east, "same", 15)
         p.command("link accept-restore", p.east)
+        until(lambda: extent(p.west, "same") == (15, 20), "the deletion crosses once the restore is accepted")
         until(lambda: extent(p.west, "t") == extent(p.east, "t"), "the standby has followed")
         transact(p.east, PAID, named("after", 0, 30))
         commit(p.east, "g", "t", 60)

@@ -32,6 +32,11 @@ public record Acceptance(int generation, long stamp, Stage stage) {
                 .orElseGet(() -> new Acceptance(generation, 0, Stage.DONE));
     }
 
+    /** Starts the ID of its event in the writer's history. The stamp follows. */
+    static String eventPrefix(Link link) {
+        return "restore-accepted-" + link.spec().id() + "-" + link.generation() + "-";
+    }
+
     /** The change of attachments that stores it at a stage. */
     Map<String, String> at(Stage next) {
         return Map.of(KEY, Json.write(new Acceptance(generation, stamp, next)));

@@ -99,10 +99,13 @@ final class Aligner {
     private void align(Link link, Sources sources, Map<Copy, Sources.Route> routes) {
         Map<Copy, Long> starts =
                 routes.keySet().stream().collect(Collectors.toMap(copy -> copy, copy -> copy.leader.highestStart()));
-        SourceLogs.Described described = sources.describe(
-                routes,
-                copy -> copy.leader,
-                writers -> broker.service(Restores.class).suspects(link, writers));
+        SourceLogs.Described described = sources.describe(routes, copy -> copy.leader, writers -> {
+            boolean suspected = broker.service(Restores.class).suspects(link, writers);
+            if (suspected) {
+                routes.keySet().forEach(copy -> copy.holdStart(link));
+            }
+            return suspected;
+        });
         if (!described.state().phase().writerSide() || described.state().generation() != link.generation()) {
             throw new NoAnswer("the other cluster does not write generation " + link.generation());
         }

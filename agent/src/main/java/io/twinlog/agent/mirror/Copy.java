@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Effects;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
@@ -54,6 +55,8 @@ final class Copy {
 
     private volatile boolean doubted;
     private volatile boolean stranded;
+    /** This cluster's stamp when the source last looked restored; see {@link Restores}. */
+    private volatile long suspectedAt = -1;
 
     /** Why a partition is not being mirrored. */
     record Trouble(Kind kind, String detail) {
@@ -228,10 +231,26 @@ final class Copy {
     void followStart(BooleanSupplier allowed) {
         if (state == State.FETCHING
                 && leader.leads()
-                && sourceStart > leader.log().logStartOffset()) {
+                && sourceStart > leader.log().logStartOffset()
+                && !awaitsChoice()) {
             long start = Math.min(sourceStart, startLimit());
             leader.shared(allowed, () -> leader.raiseStart(start));
         }
+    }
+
+    /** A restored writer expires records by its backup's settings, and the operator may yet choose this copy. */
+    void holdStart(Link link) {
+        suspectedAt = Restores.stamp(leader.broker().view(), link);
+    }
+
+    /** The stamp rises again only once the restore is accepted. */
+    private boolean awaitsChoice() {
+        if (suspectedAt < 0) {
+            return false;
+        }
+        LinkView view = leader.broker().view();
+        Link link = Logs.linkOf(view, leader.name().topic());
+        return link == null || Restores.stamp(view, link) <= suspectedAt;
     }
 
     long startLimit() {
