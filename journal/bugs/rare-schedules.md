@@ -1,13 +1,12 @@
 # Rare schedules of the log simulation
 
 IDs: K69
-State: open
+State: fixed
 Found by: a model testing logs in the log simulation
 
 ## How it showed
 
-[Six seeds](../log-simulation.md#still-open) of the refused 0.4.0 failed. With that simulation over this release's first fixes, four failed again. The runs of 359513 and 449868 broke in the harness.
-The mix of steps has changed since, so none was run with the changes below.
+[Six seeds](../log-simulation.md#still-open) of the refused 0.4.0 failed. The mix of steps has changed since, so those seeds now give other schedules. The new mix found seed 1938.
 
 ## Cause and fix
 
@@ -15,18 +14,19 @@ The mix of steps has changed since, so none was run with the changes below.
 |---|---|
 | 302875 | A cleaning's reach counts commit markers too. `LostAbortTest` stages it |
 | 337620 | The cut's epoch bounds what an old writer shares. `SourceLogTest` has the case |
-| 313655 | An empty leader that goes back leaves a note. Two scenes did not fail without that, so it has no test |
-| 359513 | The simulation now has marks, which should keep such a replica closed. Not shown |
-| 449868 | The standby cannot be promoted from a second or two after an acceptance. Before that it still can |
-| 314053 | Not mended. It is thought to be Kafka's, and was not run on stock Kafka |
+| 313655 | An empty leader that goes back leaves a note, and an absent replica has that of seed 1938 too. It has no test of its own |
+| 359513 | The recovery point keeps such a replica closed. `opened-whole` is no longer waived after the standby's own election, and no seed has broken it. It was not staged |
+| 449868 | A restored writer took equal epochs for equal records, and let producers go on. Its doubt now lasts until the standby has stored the acceptance |
+| 314053 | [Left open](torn-by-an-election.md), as Kafka's |
+| 1938 | A standby's leader died with a tail that its followers lacked, and the writer lost those records. That replica's unclean election at a failover brought them back |
 
-The new mix found one more, seed 1938. A standby's leader dies with a tail that its followers lack, and the writer loses those records. No note is left, and that replica's
-unclean election at a failover brings them back. A note for each absent replica at each of the writer's elections would mend it, but has no bound while a broker stays down.
+For seed 1938 the writer's doubt now ends only once each absent replica of the standby has a note of the writer's history. The note counts only in an unclean election, so ordinary
+restarts never apply one. A later note replaces it, so a broker that stays down has one for each partition.
 
 ## Test
 
-`LogSimulationTest` expects seed 1938 to fail.
+`LogSimulationTest` takes the fixes for 1938 and 449868 out, and fails without them.
 
 ## Cost
 
-None.
+While a standby replica is out of sync, each of the writer's elections costs a commit in the standby's metadata log. On a restored writer, producers that lost batches wait until a copy is chosen.

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -20,12 +21,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -44,13 +48,23 @@ final class Absences {
     private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
 
     private final Broker broker;
-    private volatile @Nullable Mine mine;
+    private volatile @Nullable Index index;
 
     /**
      * @param band the logs describe all that the bands below this one wrote
      * @param emptied whether the logs were emptied instead
+     * @param unseen whether the leader dropped nothing, and only cannot see what else the replica holds. Following
+     *     settles that, so the note counts only in an unclean election
      */
-    record Note(int band, List<Past> logs, boolean emptied) {}
+    record Note(int band, List<Past> logs, boolean emptied, boolean unseen) {
+        Note(int band, List<Past> logs, boolean emptied) {
+            this(band, logs, emptied, false);
+        }
+
+        Note with(List<Past> others) {
+            return new Note(band, others, emptied, unseen);
+        }
+    }
 
     /** @param belowEpoch the lineage also describes all that the epochs below this one wrote */
     record Past(PartitionId partition, Lineage lineage, int belowEpoch) {
@@ -59,8 +73,8 @@ final class Absences {
         }
     }
 
-    /** This broker's notes in a view, one for each partition. */
-    private record Mine(LinkView view, Map<PartitionId, List<Note>> byPartition) {}
+    /** The notes in a view for the replicas that were asked about, one for each partition. */
+    private record Index(LinkView view, Map<Integer, Map<PartitionId, List<Note>>> byReplica) {}
 
     Absences(Broker broker) {
         this.broker = broker;
@@ -95,6 +109,47 @@ final class Absences {
         Map<Leader, List<Integer>> followers = new HashMap<>();
         sources.keySet().forEach(leader -> followers.put(leader, leader.followers()));
         store(link, followers, leader -> Objects.requireNonNull(sources.get(leader)), logs -> new Note(0, logs, false));
+    }
+
+    /**
+     * Blocks until each absent follower of these copies has a note of the writer's present history. It may have died
+     * with records that no other replica got, and that the writer has lost since.
+     */
+    void noteUnseen(Link link, Collection<Tap> taps) {
+        Map<Leader, List<Integer>> absent = new HashMap<>();
+        Map<Leader, Past> sources = new HashMap<>();
+        for (Tap tap : taps) {
+            Leader leader = tap.copy().leader;
+            int epoch = tap.route().sourceEpoch();
+            Lineage source = tap.source().log().lineage();
+            absent.put(leader, unseenFollowers(leader, epoch));
+            sources.put(
+                    leader,
+                    new Past(
+                            leader.id(),
+                            new Lineage(leader.log().logStartOffset(), source.end(), source.eras()),
+                            epoch));
+        }
+        store(
+                link,
+                absent,
+                leader -> Objects.requireNonNull(sources.get(leader)),
+                logs -> new Note(0, logs, false, true));
+    }
+
+    /** The absent followers that have no note of the history which the writer has in an epoch. */
+    List<Integer> unseenFollowers(Leader leader, int sourceEpoch) {
+        Link link = broker.view().linkOfTopic(leader.name().topic());
+        return leader.absentFollowers().stream()
+                .filter(follower -> link != null && broker.protocolWith(link) >= ProtocolVersion.FOURTH)
+                .filter(follower -> unseenBelow(follower, leader.id()).noneMatch(epoch -> epoch == sourceEpoch))
+                .toList();
+    }
+
+    private IntStream unseenBelow(int replica, PartitionId id) {
+        return of(replica, id).stream()
+                .filter(Note::unseen)
+                .mapToInt(note -> note.logs().get(0).belowEpoch());
     }
 
     private void store(
@@ -135,22 +190,41 @@ final class Absences {
 
     /** This broker's notes for one of its logs. */
     List<Note> of(UnifiedLog log) {
+        return of(broker.brokerId(), LinkView.id(log)).stream()
+                .filter(note -> !note.unseen() || isElectedUncleanly(log))
+                .toList();
+    }
+
+    private boolean isElectedUncleanly(UnifiedLog log) {
+        PartitionRegistration state = Logs.registration(broker, log.topicPartition());
+        return state != null
+                && state.leader == broker.brokerId()
+                && state.leaderRecoveryState == LeaderRecoveryState.RECOVERING;
+    }
+
+    private List<Note> of(int replica, PartitionId id) {
         LinkView view = broker.view();
-        Mine known = mine;
+        Index known = index;
         if (known == null || known.view() != view) {
-            Map<PartitionId, List<Note>> byPartition = new HashMap<>();
-            for (String owner : owners(view)) {
-                for (Note note : notesFor(view, owner, broker.brokerId()).values()) {
-                    note.logs()
-                            .forEach(past -> byPartition
-                                    .computeIfAbsent(past.partition(), id -> new ArrayList<>())
-                                    .add(new Note(note.band(), List.of(past), note.emptied())));
-                }
-            }
-            known = new Mine(view, byPartition);
-            mine = known;
+            known = new Index(view, new ConcurrentHashMap<>());
+            index = known;
         }
-        return known.byPartition().getOrDefault(LinkView.id(log), List.of());
+        return known.byReplica()
+                .computeIfAbsent(replica, absent -> byPartition(view, replica))
+                .getOrDefault(id, List.of());
+    }
+
+    private static Map<PartitionId, List<Note>> byPartition(LinkView view, int replica) {
+        Map<PartitionId, List<Note>> byPartition = new HashMap<>();
+        for (String owner : owners(view)) {
+            for (Note note : notesFor(view, owner, replica).values()) {
+                note.logs()
+                        .forEach(past -> byPartition
+                                .computeIfAbsent(past.partition(), id -> new ArrayList<>())
+                                .add(note.with(List.of(past))));
+            }
+        }
+        return byPartition;
     }
 
     /** Runs in each new epoch of a follower, before it fetches. */
@@ -235,7 +309,7 @@ final class Absences {
         return keepBelow;
     }
 
-    /** Takes off this broker's notes the logs that have caught up. The driver removes the notes of brokers that are gone. */
+    /** Takes off this broker's notes the logs that have caught up. The driver does that for brokers that are down or gone. */
     void tidy() {
         LinkView view = broker.view();
         for (String owner : owners(view)) {
@@ -262,17 +336,17 @@ final class Absences {
     /** What is still needed of a note; empty if that is all of it, or another broker must say. */
     private Optional<Note> rest(LinkView view, String owner, String name) {
         int replica = Integer.parseInt(name.split("\\.", 3)[1]);
-        if (replica != broker.brokerId()
-                && !(broker.isDriver() && view.image().cluster().broker(replica) == null)) {
+        var registration = view.image().cluster().broker(replica);
+        if (replica != broker.brokerId() && !(broker.isDriver() && (registration == null || registration.fenced()))) {
             return Optional.empty();
         }
         Note note = view.attachment(owner, name, Note.class).orElseThrow();
         List<Past> needed = note.logs().stream()
                 .filter(past -> !isSettled(view, replica, past.partition()))
+                .filter(past -> !note.unseen()
+                        || unseenBelow(replica, past.partition()).noneMatch(epoch -> epoch > past.belowEpoch()))
                 .toList();
-        return needed.size() < note.logs().size()
-                ? Optional.of(new Note(note.band(), needed, note.emptied()))
-                : Optional.empty();
+        return needed.size() < note.logs().size() ? Optional.of(note.with(needed)) : Optional.empty();
     }
 
     /** A broker that was unregistered can come back with its disk, for as long as it is assigned the partition. */

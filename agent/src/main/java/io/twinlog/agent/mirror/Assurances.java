@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On the standby: tells the writer's {@link LostTails} once a copy's followers hold a prefix of its log too. An alignment
- * does not wait for them, so that a dead follower keeps no record from crossing.
+ * On the standby: tells the writer's {@link LostTails} once a copy's followers hold a prefix of its log too, or have a note.
+ * An alignment does not wait for them, so that a dead follower keeps no record from crossing.
  */
 final class Assurances {
     static final Duration EVERY = Duration.ofMillis(500);
@@ -41,6 +41,7 @@ final class Assurances {
     }
 
     private static void send(Broker broker, Link link, Map<Tap, Sources.Route> routes) {
+        broker.service(Mirror.class).absences.noteUnseen(link, routes.keySet());
         Iterator<SourceLogs.@Nullable SourceLog> logs = Sources.describe(
                         broker, link.spec(), routes, tap -> tap.copy().leader)
                 .logs()

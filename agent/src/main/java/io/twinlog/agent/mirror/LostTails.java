@@ -35,12 +35,13 @@ public final class LostTails implements Component {
     /**
      * The standby describes its copy to every new leader, after it has truncated, and when its followers have.
      *
+     * @param comparable whether equal epochs mean equal records, which they need not after a restore
      * @return whether the doubt remains
      */
-    boolean described(Leader leader, SourceLogs.Wanted copy) {
+    boolean described(Leader leader, SourceLogs.Wanted copy, boolean comparable) {
         if (new Lineage(0, copy.end(), copy.eras()).sharedEnd(Logs.lineage(leader.log())) < copy.end()) {
             followedInEpoch.remove(leader.name());
-        } else if (!copy.leaderOnly()) {
+        } else if (comparable && !copy.leaderOnly()) {
             followedInEpoch.put(leader.name(), leader.localEpoch());
         }
         return followedInEpoch.getOrDefault(leader.name(), -1) < leader.localEpoch();

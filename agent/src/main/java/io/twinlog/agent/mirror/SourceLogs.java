@@ -32,8 +32,29 @@ final class SourceLogs {
     private final Broker broker;
     private final Set<String> peerListeners = ConcurrentHashMap.newKeySet();
 
-    /** To a broker of the writer. */
-    record DescribeSources(String link, UUID linkId, List<Wanted> partitions) implements Call<Described> {}
+    /**
+     * To a broker of the writer.
+     *
+     * @param followed null while a node runs a release that does not follow an accepted restore
+     */
+    record DescribeSources(
+            String link,
+            UUID linkId,
+            List<Wanted> partitions,
+            @Nullable Followed followed) implements Call<Described> {}
+
+    /** What a cluster has stored of the writer's history: see {@link Restores} and {@link Acceptance#stamp}. */
+    record Followed(long stamp, long accepted) {
+        static Followed of(LinkView view, Link link) {
+            return new Followed(
+                    Restores.stamp(view, link), Acceptance.of(view, link).stamp());
+        }
+
+        /** Whether it is from before a restore, so that equal epochs may name other records. */
+        boolean isUnlike(Followed writers) {
+            return stamp > writers.stamp || accepted < writers.accepted;
+        }
+    }
 
     /**
      * @param eras those of the asker's log
@@ -130,6 +151,8 @@ final class SourceLogs {
         ToLongFunction<UnifiedLog> cleanedBelow =
                 broker.service(Mirror.class).reach.now(broker);
         Optional<Cuts> cuts = view.cuts(link);
+        Followed own = Followed.of(view, link);
+        boolean comparable = call.followed() == null || !call.followed().isUnlike(own);
         List<@Nullable SourceLog> logs = new ArrayList<>();
         for (Wanted wanted : call.partitions()) {
             int index = logs.size();
@@ -140,19 +163,20 @@ final class SourceLogs {
             Position cut = cuts.map(made -> made.positions().get(wanted.id())).orElse(null);
             leader(wanted.id(), wanted.sourceEpoch())
                     .ifPresent(leader -> leader.shared(
-                            () -> true, () -> logs.set(index, describe(leader, wanted, cleanedBelow, cut))));
+                            () -> true,
+                            () -> logs.set(index, describe(leader, wanted, comparable, cleanedBelow, cut))));
         }
         return new Described(
-                link.state(),
-                logs,
-                Restores.stamp(view, link),
-                Restores.stamp(view, link, link.generation() - 1),
-                Acceptance.of(view, link).stamp());
+                link.state(), logs, own.stamp(), Restores.stamp(view, link, link.generation() - 1), own.accepted());
     }
 
     private SourceLog describe(
-            Leader leader, Wanted wanted, ToLongFunction<UnifiedLog> cleanedBelow, @Nullable Position cut) {
-        boolean inDoubt = broker.service(LostTails.class).described(leader, wanted);
+            Leader leader,
+            Wanted wanted,
+            boolean comparable,
+            ToLongFunction<UnifiedLog> cleanedBelow,
+            @Nullable Position cut) {
+        boolean inDoubt = broker.service(LostTails.class).described(leader, wanted, comparable);
         Alignment.Log log = Logs.describe(leader.log(), cleanedBelow, wanted.eras());
         Lineage copy = new Lineage(0, wanted.end(), wanted.eras());
         long shared = copy.sharedEnd(log.lineage());

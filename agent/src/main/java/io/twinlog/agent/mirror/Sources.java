@@ -8,6 +8,8 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Lineage;
@@ -132,11 +134,27 @@ final class Sources {
                     route.sourceEpoch(),
                     own.eras(),
                     own.isEmpty() ? 0 : own.end(),
-                    !leader.speaksForAll(),
+                    !leader.speaksForAll()
+                            || !broker.service(Mirror.class)
+                                    .absences
+                                    .unseenFollowers(leader, route.sourceEpoch())
+                                    .isEmpty(),
                     leader.highestStart()));
         });
         Endpoint to = routes.values().iterator().next().endpoint();
-        return call(broker, link, to, new SourceLogs.DescribeSources(link.name(), link.id(), wanted));
+        return call(
+                broker,
+                link,
+                to,
+                new SourceLogs.DescribeSources(link.name(), link.id(), wanted, followed(broker, link)));
+    }
+
+    private static SourceLogs.@Nullable Followed followed(Broker broker, LinkSpec spec) {
+        LinkView view = broker.view();
+        Link link = view.link(spec.name());
+        return link == null || broker.protocolWith(link) < ProtocolVersion.FOURTH
+                ? null
+                : SourceLogs.Followed.of(view, link);
     }
 
     /** Calls one chosen broker of the other cluster. */
