@@ -19,7 +19,10 @@ quarantine, and a replay appends it. For K25 only a comparison of all replicas' 
 
 ## Test
 
-None. The log simulation reaches K20 and waives it. K25 needs a log that an earlier release has cleaned.
+`LogSimulationTest` expects a scene of K20 to fail, and runs it on Kafka's classes with no hook too. K25 needs a log that an earlier release has cleaned.
+
+Seed 314053 of the refused 0.4.0 is of the same kind: a follower that is being copied gets a transaction's first batch, and its next leader has compacted the marker away. That was
+not run on stock Kafka, and has no test.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The real mirroring code over real logs, under seeded faults. docs/simulation.md has the options. */
@@ -23,17 +25,26 @@ class LogSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
     private static final long SEEDS = Long.getLong("simulation.seeds", 1000);
     private static final long SCENE_SEEDS = 20;
+    private static final String BACKED_UP = "BURST ROUND ROUND ROUND BACK_UP ";
     private static final int THREADS = Integer.getInteger(
             "simulation.threads", Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
 
     /** The seed that last found each is tried first, since each thread of a search loads and compiles its own Kafka. */
     private static final Map<SimWeakening, Long> FOUND_BY = Map.of(
-            SimWeakening.COMPACTION_ON_A_LOST_MARKER, 447L,
-            SimWeakening.RESTORED_WRITER_IS_FOLLOWED, 170L,
-            SimWeakening.COPY_LACKS_ITS_HEAD, 52L,
-            SimWeakening.SHORT_COPY_IS_OPENED, 4L,
-            SimWeakening.LOST_MARK_IS_STILL_REQUIRED, 36L,
-            SimWeakening.NOTE_SHORTENS_AN_EMPTY_LOG, 3L);
+            SimWeakening.COMPACTION_ON_A_LOST_MARKER,
+            447L,
+            SimWeakening.RESTORED_WRITER_IS_FOLLOWED,
+            170L,
+            SimWeakening.COPY_LACKS_ITS_HEAD,
+            52L,
+            SimWeakening.SHORT_COPY_IS_OPENED,
+            4L,
+            SimWeakening.LOST_MARK_IS_STILL_REQUIRED,
+            36L,
+            SimWeakening.NOTE_SHORTENS_AN_EMPTY_LOG,
+            3L,
+            SimWeakening.UNSEEN_TAIL_GETS_NO_NOTE,
+            1938L);
 
     private record Failure(long seed, String story) {}
 
@@ -42,11 +53,33 @@ class LogSimulationTest {
         assertThat(search(SimWeakening.NONE)).isEmpty();
     }
 
+    static Stream<Arguments> scenes() {
+        String restore = "BURST " + "ROUND ".repeat(4) + "RESTORE ROUND ROUND ROUND ";
+        return Stream.of(
+                arguments(
+                        SimWeakening.DELETED_TRANSACTION_STAYS_OPEN,
+                        "open-transactions-end",
+                        "DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER"),
+                arguments(
+                        SimWeakening.POINT_OUTLIVES_A_RESTORE,
+                        "point-moves",
+                        "BURST ROUND ROUND BACK_UP " + "ELECT ".repeat(6) + "BURST ROUND ROUND ROUND ROUND RESTORE"),
+                arguments(
+                        SimWeakening.EARLIER_ACCEPTANCE_IS_UNKNOWN,
+                        "point-moves",
+                        BACKED_UP + "ELECT ".repeat(24) + restore + "ACCEPT_RESTORE_AND_UPGRADE"),
+                arguments(
+                        SimWeakening.EPOCHS_END_A_RESTORED_WRITERS_DOUBT,
+                        "lost-tail-stays-lost",
+                        BACKED_UP + "ELECT ".repeat(4) + "ROUND " + restore + "ACCEPT_RESTORE FAIL_OVER"),
+                arguments(
+                        SimWeakening.RESTORED_WRITER_MOVES_THE_START,
+                        "last-copy-kept",
+                        BACKED_UP + "RESTORE ROUND ROUND ROUND DELETE ROUND ROUND ROUND"));
+    }
+
     @ParameterizedTest
-    @CsvSource({
-        "DELETED_TRANSACTION_STAYS_OPEN, open-transactions-end, DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER",
-        "POINT_OUTLIVES_A_RESTORE, point-moves, BURST ROUND ROUND BACK_UP ELECT ELECT ELECT ELECT ELECT ELECT BURST ROUND ROUND ROUND ROUND RESTORE"
-    })
+    @MethodSource("scenes")
     void aSceneHoldsOnlyWithItsFix(SimWeakening weakening, String promise, String steps) throws Exception {
         assertThat(failures(SimWeakening.NONE, steps)).isEmpty();
         assertThat(failures(weakening, steps)).isNotEmpty().allMatch(failure -> failure.startsWith(promise));
@@ -61,15 +94,13 @@ class LogSimulationTest {
         }
     }
 
-    /**
-     * Expected to fail. A standby's leader dies with a tail that its followers lack, and the writer then loses those records.
-     * No copy that is compared has them, so that replica gets no note, and its unclean election at a failover brings them back.
-     */
-    @Test
-    void knownIssueAnAbsentReplicaKeepsALostTail() throws Exception {
-        try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
-            assertThat(simulation.run(1938)).get().asString().startsWith("lost-tail-stays-lost");
-        }
+    /** Expected to fail: the writer's unclean election chooses a replica that lacks keys, as it does without Twinlog. */
+    @ParameterizedTest
+    @EnumSource(names = {"TORN_KEYS_COUNT", "TORN_KEYS_COUNT_WITHOUT_HOOKS"})
+    void knownIssueAnElectedReplicaLacksKeys(SimWeakening strict) throws Exception {
+        assertThat(failures(strict, "ELECT_A_HALF_COPIED_WRITER"))
+                .isNotEmpty()
+                .allMatch(failure -> failure.startsWith("elected-whole"));
     }
 
     static Stream<SimWeakening> weakenings() {

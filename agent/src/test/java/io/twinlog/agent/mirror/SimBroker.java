@@ -19,6 +19,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,13 +123,23 @@ final class SimBroker {
                 History.class,
                 SimKafka.proxy(
                         History.class,
-                        (method, all) ->
-                                method.equals("record") ? CompletableFuture.completedFuture(Done.DONE) : List.of()));
+                        (method, all) -> method.equals("record")
+                                ? record((Event) all[0])
+                                : cluster.acceptances.stream()
+                                        .filter(event -> event.id().startsWith((String) all[1]))
+                                        .toList()));
         broker.provide(Quarantine.class, SimKafka.proxy(Quarantine.class, (method, arguments) -> switch (method) {
             case "save" -> save((long) arguments[2], (long) arguments[3]);
             case "mayHoldLostCommit" -> false;
             default -> List.of();
         }));
+    }
+
+    private CompletableFuture<Done> record(Event event) {
+        if (event.kind().equals("restore-accepted")) {
+            cluster.acceptances.add(event);
+        }
+        return CompletableFuture.completedFuture(Done.DONE);
     }
 
     private Suffix save(long start, long end) {

@@ -15,6 +15,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.StateCodec;
 import java.nio.file.Path;
@@ -45,6 +46,9 @@ final class SimCluster {
     final String name;
     final SimWorld world;
     final List<SimBroker> brokers = new ArrayList<>();
+    /** The accepted restores in its history. */
+    final List<Event> acceptances = new ArrayList<>();
+
     SimCluster peer;
     boolean holdsLease;
 
@@ -300,6 +304,7 @@ final class SimCluster {
         live().forEach(broker -> broker.crash(Optional.empty()));
         image = backup.image();
         link = backup.link();
+        acceptances.clear();
         for (SimBroker broker : brokers) {
             broker.run(() -> broker.kafka.restore(backup.disks().get(broker.id - 1)));
             broker.lostRecords = true;

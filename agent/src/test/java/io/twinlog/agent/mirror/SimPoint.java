@@ -12,6 +12,9 @@ final class SimPoint {
     /** What the point covers and the writer has not lost since. */
     private final Set<SimLedger.Entry> covered = new HashSet<>();
 
+    /** The batch before the mark, whatever the writer has lost since; null if its log was empty. */
+    private SimLedger.Entry marked;
+
     private Mark mark;
     private Acceptance since;
 
@@ -54,12 +57,19 @@ final class SimPoint {
         }
         if (next.reaches(mark)) {
             mark = next;
-            covered.addAll(world.promises.ledger.history(log));
+            List<SimLedger.Entry> history = world.promises.ledger.history(log);
+            covered.addAll(history);
+            marked = history.isEmpty() ? null : history.get(history.size() - 1);
         }
     }
 
     void writerElected(List<SimLedger.Entry> history) {
         covered.retainAll(history);
+    }
+
+    boolean isShort(SimBroker copy, SimLedger ledger) {
+        return mark(copy.cluster) != null
+                && (marked == null || !ledger.history(copy.log()).contains(marked));
     }
 
     void checkOpened(SimBroker opened, SimLedger ledger) {

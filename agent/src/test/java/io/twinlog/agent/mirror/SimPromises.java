@@ -9,26 +9,34 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** The invariants, each under its name. */
 final class SimPromises {
     final SimLedger ledger = new SimLedger();
-    /** Whether an election chose a replica whose compaction relied on what it never got, or lost. Nothing mends that. */
-    boolean torn;
+    /** Whether a writer's election chose a replica whose compaction relied on what it never got, or lost. Nothing mends that. */
+    private boolean torn;
     /** Whether Kafka itself has joined two histories on the writer. Nothing can be promised after that. */
     boolean misledByKafka;
 
-    /** The writer may then have compacted what the standby had said it would keep. */
+    /** Whether an election on the standby has lost records. */
     boolean standbyLostRecords;
+
+    /** The writer may have compacted these, since the standby had said that it would keep them. */
+    private final Set<Entry> mirrored = new HashSet<>();
 
     private boolean restored;
     /** The standby must not drop these even where the restored writer has deleted their offsets. */
     private final Set<Entry> notInBackup = new HashSet<>();
 
-    private final Set<Integer> keysAtRisk = new HashSet<>();
+    /** The keys that Kafka itself may show wrongly, until one is written at or beyond the offset. */
+    private final Map<Integer, Long> keysAtRisk = new HashMap<>();
 
     private final Set<Entry> quarantined = new HashSet<>();
     /** What an old writer had and its successor did not. */
@@ -54,6 +62,10 @@ final class SimPromises {
         ledger.read(broker.log()).stream()
                 .filter(entry -> entry.next > start && entry.base < end)
                 .forEach(quarantined::add);
+    }
+
+    void mirrored(SimBroker standby) {
+        mirrored.addAll(ledger.read(standby.log()));
     }
 
     /** A replica never joins batches of two histories. */
@@ -96,7 +108,7 @@ final class SimPromises {
         boolean unproven = restored && before.stream().anyMatch(quarantined::contains);
         require(
                 "last-copy-kept",
-                failoverWouldOpen || unproven || !wasPrefix || torn,
+                failoverWouldOpen || unproven || !wasPrefix,
                 () -> standby + " has no copy for a failover");
     }
 
@@ -106,7 +118,7 @@ final class SimPromises {
         gone.retainAll(suffixes);
         gone.removeAll(quarantined);
         gone.removeAll(ledger.read(broker.log()));
-        gone.removeIf(entry -> standbyLostRecords && broker.log().config().compact);
+        gone.removeIf(entry -> standbyLostRecords && broker.log().config().compact && mirrored.contains(entry));
         require("suffix-kept-until-rejoin", gone.isEmpty(), () -> broker + " removed " + gone);
     }
 
@@ -126,17 +138,22 @@ final class SimPromises {
                         && !removed.add(value.key())
                         && value.tombstone()
                         && expired.contains(offset)) {
-                    keysAtRisk.add(value.key());
+                    keysAtRisk.merge(value.key(), offset + 1, Math::max);
                 }
             });
         }
     }
 
-    /** The offset of each key's last value. */
-    private Map<Integer, Long> latest(Map<Long, Value> records) {
-        Map<Integer, Long> latest = SimLedger.latest(records);
-        latest.keySet().removeAll(keysAtRisk);
-        return latest;
+    /** The keys whose last value a consumer does not get, less those that Kafka has put at risk. */
+    private Set<Integer> wrongKeys(Map<Long, Value> committed, Map<Long, Value> consumed) {
+        Map<Integer, Long> expected = SimLedger.latest(committed);
+        Map<Integer, Long> shown = SimLedger.latest(consumed);
+        Map<Integer, Long> written = new HashMap<>();
+        committed.forEach((offset, value) -> written.put(value.key(), offset));
+        return Stream.concat(expected.keySet().stream(), shown.keySet().stream())
+                .filter(key -> !Objects.equals(expected.get(key), shown.get(key)))
+                .filter(key -> written.getOrDefault(key, 0L) >= keysAtRisk.getOrDefault(key, 0L))
+                .collect(Collectors.toSet());
     }
 
     /**
@@ -175,20 +192,31 @@ final class SimPromises {
                 if (offset >= follower.log().logEndOffset()
                         && committed.get(offset).tombstone()
                         && !held.containsKey(offset)) {
-                    keysAtRisk.add(key);
+                    keysAtRisk.merge(key, offset + 1, Math::max);
                 }
             }
         }
     }
 
     void elected(SimBroker leader, boolean lossy) {
-        torn |= lossy && !isWhole(leader.log());
         standbyLostRecords |= lossy && !leader.cluster.holdsLease;
         if (leader.cluster.holdsLease) {
+            Set<Integer> keys = lossy ? tornKeys(leader.log()) : Set.of();
+            require(
+                    "elected-whole",
+                    keys.isEmpty() || excuse(keys, leader.log()),
+                    () -> leader + " lacks keys " + keys);
             List<Entry> history = ledger.history(leader.log());
             history.forEach(lostTails::remove);
             checkNoSuffix(leader);
         }
+    }
+
+    /** Any Kafka that elects a replica uncleanly can choose one that has a key's gap, and not the value that caused it. */
+    private boolean excuse(Set<Integer> keys, UnifiedLog elected) {
+        torn = true;
+        keys.forEach(key -> keysAtRisk.merge(key, elected.logEndOffset(), Math::max));
+        return true;
     }
 
     /** @param handedOver what the old writer had when it gave way */
@@ -232,7 +260,10 @@ final class SimPromises {
         notInBackup.clear();
         List<Entry> back = held.stream().filter(lostTails::contains).toList();
         require("lost-tail-stays-lost", back.isEmpty(), () -> writer + " was promoted with " + back);
-        require("opened-whole", torn || isWhole(writer.log()), () -> writer + " was promoted without some keys");
+        require(
+                "opened-whole",
+                tornKeys(writer.log()).isEmpty(),
+                () -> writer + " was promoted without keys " + tornKeys(writer.log()));
         checkNoSuffix(writer);
         int band = writer.cluster.link().state().localBand();
         ledger.all().stream()
@@ -240,14 +271,15 @@ final class SimPromises {
                 .forEach(suffixes::add);
     }
 
-    /** Whether a compacted log still has every record that nothing later in it replaces. */
-    private boolean isWhole(UnifiedLog log) {
+    /** The keys of which a compacted log lacks a record that nothing later in it replaces. */
+    private Set<Integer> tornKeys(UnifiedLog log) {
         List<Entry> history = ledger.history(log);
         if (!log.config().compact || log.logStartOffset() == log.logEndOffset()) {
-            return true;
+            return Set.of();
         }
         if (history.isEmpty() || history.get(history.size() - 1).next != log.logEndOffset()) {
-            return false;
+            // It ends in a gap, which may have held any.
+            return IntStream.range(0, SimWorld.KEYS).boxed().collect(Collectors.toSet());
         }
         Map<Long, Value> committed = SimLedger.committed(history);
         Map<Long, Value> consumed = SimLedger.consumed(log);
@@ -259,10 +291,16 @@ final class SimPromises {
                 open.computeIfAbsent(entry.producer, first -> new ArrayList<>()).add(entry);
             }
         }
-        Set<Long> undecided = new HashSet<>();
-        open.values().forEach(entries -> entries.forEach(entry -> undecided.addAll(entry.records.keySet())));
-        return consumed.keySet().containsAll(undecided)
-                && latest(committed).equals(latest(without(consumed, undecided)));
+        Map<Long, Value> undecided = new HashMap<>();
+        open.values().forEach(entries -> entries.forEach(entry -> undecided.putAll(entry.records)));
+        Set<Integer> keys = new HashSet<>();
+        undecided.forEach((offset, value) -> {
+            if (!consumed.containsKey(offset) && offset >= keysAtRisk.getOrDefault(value.key(), 0L)) {
+                keys.add(value.key());
+            }
+        });
+        keys.addAll(wrongKeys(committed, without(consumed, undecided.keySet())));
+        return keys;
     }
 
     private static Map<Long, Value> without(Map<Long, Value> records, Set<Long> offsets) {
@@ -311,10 +349,10 @@ final class SimPromises {
         consumed.keySet().removeIf(offset -> offset < start);
         if (!log.config().compact) {
             require("same-records", expected.equals(consumed), () -> replica + " shows " + consumed.keySet());
-        } else if (!torn) {
+        } else {
             require(
                     "latest-value-kept",
-                    latest(expected).equals(latest(consumed)),
+                    wrongKeys(expected, consumed).isEmpty(),
                     () -> replica + " shows " + SimLedger.latest(consumed) + ", not " + SimLedger.latest(expected));
         }
     }

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -79,7 +80,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         MISS_A_FLIP_AND_LEAD(1),
         LOSE_WHAT_WAS_DELETED(1),
         // Only for scenes.
-
+        ACCEPT_RESTORE_AND_UPGRADE(0),
+        ELECT_A_HALF_COPIED_WRITER(0),
         DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER(0);
 
         final int weight;
@@ -186,6 +188,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case FALL_BEHIND_AND_LEAD -> fallBehindAndLead(random);
             case DRIVE -> world.drive();
             case ACCEPT_RESTORE -> world.acceptRestore();
+            case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
+            case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
             case WAIT_HOURS -> waitHours();
             case BACK_UP -> backup = world.isFlipping() || world.writerWasRestored ? backup : world.writer.backup();
             case RESTORE -> restore(random);
@@ -550,6 +554,36 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             }
             rounds(3);
         }
+    }
+
+    /** It has a key's gap, and not the later value that caused it. */
+    private void electAHalfCopiedWriter(RandomGenerator random) {
+        SimBroker late = world.writer.brokers.get(2);
+        loseForLong(late);
+        for (int i = 0; i < 4; i++) {
+            burst(random);
+        }
+        rounds(5);
+        world.doAllChores();
+        world.writer.live().forEach(each -> {
+            each.run(() -> roll(each.log()));
+            clean(each, random);
+        });
+        world.writer.start(late);
+        world.answerBytes = 1;
+        for (int i = 0; i < 4; i++) {
+            late.follow();
+        }
+        electUncleanly(late);
+    }
+
+    /** Release 0.3.0 stored no {@link Acceptance}. */
+    private void acceptRestoreAndUpgrade() {
+        world.acceptRestore();
+        world.writer.commit(world.writer.link(), Map.of(Acceptance.KEY, ""));
+        rounds(8);
+        world.writer.live().forEach(broker -> world.writer.crash(broker, Optional.empty()));
+        world.startAll();
     }
 
     private String describe() {

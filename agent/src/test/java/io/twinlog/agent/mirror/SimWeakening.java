@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.hook.MirroringHooks;
 import java.util.Set;
 
 /** A past fix, taken out to show that the simulation would have found its fault. */
@@ -43,6 +44,13 @@ enum SimWeakening {
     HALF_COPIED_REPLICA_IS_OPENED("InheritedGaps.isHalfCopied"),
     LOG_START_HIDES_A_LOST_TAIL("Planner.endsUnvouched"),
     LOG_ENDS_IN_A_GAP("UndoneCommits.endsInHole"),
+    UNSEEN_TAIL_GETS_NO_NOTE("Absences.isElectedUncleanly"),
+    EPOCHS_END_A_RESTORED_WRITERS_DOUBT("SourceLogs$Followed.isUnlike"),
+    RESTORED_WRITER_MOVES_THE_START("Copy.awaitsChoice"),
+    EARLIER_ACCEPTANCE_IS_UNKNOWN("EarlierAcceptances.store"),
+    // These two take out no fix, but the waiver for keys that an unclean election tears.
+    TORN_KEYS_COUNT("SimPromises.excuse"),
+    TORN_KEYS_COUNT_WITHOUT_HOOKS("SimPromises.excuse", MirroringHooks.ALL),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */

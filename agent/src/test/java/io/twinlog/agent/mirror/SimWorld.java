@@ -30,7 +30,7 @@ import org.apache.kafka.storage.internals.log.LogConfig;
 final class SimWorld {
     static final long HOUR_MILLIS = 3_600_000;
     private static final int PRODUCERS = 2;
-    private static final int KEYS = 6;
+    static final int KEYS = 6;
     private static final int CALM_ROUNDS = 400;
 
     final SimPromises promises = new SimPromises();
@@ -169,6 +169,7 @@ final class SimWorld {
         boolean aligns = leader.copy().map(Copy::tap).filter(Tap::isLive).isEmpty();
         List<SimLedger.Entry> before = aligns ? promises.ledger.read(leader.log()) : List.of();
         long start = leader.log().logStartOffset();
+        boolean wasEmpty = leader.log().isEmpty();
         Position mark = point.mark(standby);
         boolean lostItsMark =
                 promises.standbyLostRecords && mark != null && leader.log().logEndOffset() < mark.offset();
@@ -181,6 +182,11 @@ final class SimWorld {
             }
         }
         leader.feed();
+        promises.mirrored(leader);
+        require(
+                "last-copy-kept",
+                !writerWasRestored || wasEmpty || leader.log().logStartOffset() <= start,
+                () -> leader + " deleted records for a restored writer");
     }
 
     void noteDoubt() {
@@ -310,6 +316,7 @@ final class SimWorld {
             try {
                 writer.anyBroker().serve(new Operator.AcceptRestore(null));
                 writerWasRestored = false;
+                noteDoubt();
             } catch (NoAnswer expected) {
                 // The operator tries again later.
             }
@@ -343,11 +350,11 @@ final class SimWorld {
         startAll();
         boolean ended = false;
         for (int round = 0; !(ended && isLevel()); round++) {
+            // A copy that is partial, or has lost its mark, rightly stays closed.
             if (round >= 20
                     && standby.link().phase() == Phase.PROMOTING
                     && (isPartial()
-                            || promises.standbyLostRecords)) { // A copy that is partial, or has lost its mark, rightly
-                // stays closed.
+                            || (promises.standbyLostRecords && point.isShort(standby.leader(), promises.ledger)))) {
                 return;
             }
             require(
