@@ -219,10 +219,12 @@ class AwkwardTopicsIT {
             producer.commitTransaction();
         }
         eventually().untilAsserted(() -> assertThat(west.read(PAY)).endsWith("last=1"));
-        sandbox.isolate("east");
+        // The witness keeps east writing, however long the batch takes.
+        sandbox.cut("east", "west");
         try (var producer = east.producer(HUGE)) {
             Site.send(producer, LARGE, "two=" + "y".repeat(70_000_000));
         }
+        sandbox.isolate("east");
 
         west.twinlog("failover");
 

@@ -87,6 +87,8 @@ class DeletedTopicsIT {
             east.create("orders", Map.of(), 101, 102, 103);
             east.write(ORDERS, numbered("new", 5));
 
+            // A read that began on the old copy would wait for that one's end.
+            eventually().ignoreExceptions().until(() -> west.offset(ORDERS, OffsetSpec.latest()) == 5);
             eventually().untilAsserted(() -> assertThat(west.read(ORDERS)).isEqualTo(numbered("new", 5)));
             assertThat(Files.getAttribute(new ReplicaFiles(keptFolders(201).get(0)).firstSegment(), "fileKey"))
                     .as("the same file, so no byte was copied")
