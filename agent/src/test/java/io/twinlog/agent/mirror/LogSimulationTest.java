@@ -54,7 +54,6 @@ class LogSimulationTest {
     }
 
     static Stream<Arguments> scenes() {
-        String restore = "BURST " + "ROUND ".repeat(4) + "RESTORE ROUND ROUND ROUND ";
         return Stream.of(
                 arguments(
                         SimWeakening.DELETED_TRANSACTION_STAYS_OPEN,
@@ -67,11 +66,13 @@ class LogSimulationTest {
                 arguments(
                         SimWeakening.EARLIER_ACCEPTANCE_IS_UNKNOWN,
                         "point-moves",
-                        BACKED_UP + "ELECT ".repeat(24) + restore + "ACCEPT_RESTORE_AND_UPGRADE"),
+                        BACKED_UP + "ELECT ".repeat(24) + "BURST " + "ROUND ".repeat(6) + "RESTORE "
+                                + "ROUND ".repeat(4) + "ACCEPT_RESTORE_AND_UPGRADE"),
                 arguments(
                         SimWeakening.EPOCHS_END_A_RESTORED_WRITERS_DOUBT,
                         "lost-tail-stays-lost",
-                        BACKED_UP + "ELECT ".repeat(4) + "ROUND " + restore + "ACCEPT_RESTORE FAIL_OVER"),
+                        BACKED_UP + "ELECT ".repeat(4) + "ROUND BURST " + "ROUND ".repeat(4)
+                                + "RESTORE ROUND ROUND ROUND ACCEPT_RESTORE FAIL_OVER"),
                 arguments(
                         SimWeakening.RESTORED_WRITER_MOVES_THE_START,
                         "last-copy-kept",
