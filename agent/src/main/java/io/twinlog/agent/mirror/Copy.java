@@ -240,7 +240,7 @@ final class Copy {
 
     /** A restored writer expires records by its backup's settings, and the operator may yet choose this copy. */
     void holdStart(Link link) {
-        suspectedAt = Restores.stamp(leader.broker().view(), link);
+        suspectedAt = leader.broker().service(Restores.class).knownStamp(link);
     }
 
     /** The stamp rises again only once the restore is accepted. */

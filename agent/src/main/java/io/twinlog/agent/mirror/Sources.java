@@ -154,7 +154,9 @@ final class Sources {
         Link link = view.link(spec.name());
         return link == null || broker.protocolWith(link) < ProtocolVersion.FOURTH
                 ? null
-                : SourceLogs.Followed.of(view, link);
+                : new SourceLogs.Followed(
+                        broker.service(Restores.class).knownStamp(link),
+                        Acceptance.of(view, link).stamp());
     }
 
     /** Calls one chosen broker of the other cluster. */

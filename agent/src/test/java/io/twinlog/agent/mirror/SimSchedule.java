@@ -140,7 +140,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
                                     .limit(6)
                                     .toList());
         } finally {
-            story.add(tellsStory ? describe() : "");
+            story.add(tellsStory ? world.describe() : "");
             world.close();
         }
         return story;
@@ -210,7 +210,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             }
         }
         if (tellsStory) {
-            story.add(describe());
+            story.add(world.describe());
         }
     }
 
@@ -584,25 +584,5 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         rounds(8);
         world.writer.live().forEach(broker -> world.writer.crash(broker, Optional.empty()));
         world.startAll();
-    }
-
-    private String describe() {
-        StringBuilder text = new StringBuilder();
-        for (SimBroker broker : world.brokers()) {
-            SimCluster cluster = broker.cluster;
-            if (broker.up) {
-                UnifiedLog log = broker.log();
-                text.append("    %s %s %s %d..%d hw %d %s\n"
-                        .formatted(
-                                broker,
-                                cluster.link().phase(),
-                                cluster.leader() == broker ? "leads" : cluster.isInSync(broker) ? "in sync" : "out",
-                                log.logStartOffset(),
-                                log.logEndOffset(),
-                                log.highWatermark(),
-                                world.promises.ledger.read(log)));
-            }
-        }
-        return text.toString().stripTrailing();
     }
 }

@@ -25,6 +25,7 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Two clusters with one linked partition, its producers, and a model of the driver of failovers and rejoins. */
 final class SimWorld {
@@ -430,5 +431,25 @@ final class SimWorld {
                         .allMatch(broker -> broker.cluster.isInSync(broker)
                                 && broker.log().logEndOffset() == end
                                 && broker.log().highWatermark() == end);
+    }
+
+    String describe() {
+        StringBuilder text = new StringBuilder();
+        for (SimBroker broker : brokers()) {
+            SimCluster cluster = broker.cluster;
+            if (broker.up) {
+                UnifiedLog log = broker.log();
+                text.append("    %s %s %s %d..%d hw %d %s\n"
+                        .formatted(
+                                broker,
+                                cluster.link().phase(),
+                                cluster.leader() == broker ? "leads" : cluster.isInSync(broker) ? "in sync" : "out",
+                                log.logStartOffset(),
+                                log.logEndOffset(),
+                                log.highWatermark(),
+                                promises.ledger.read(log)));
+            }
+        }
+        return text.toString().stripTrailing();
     }
 }
