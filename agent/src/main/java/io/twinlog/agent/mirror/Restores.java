@@ -412,7 +412,7 @@ public final class Restores {
                         + " has not found this cluster restored; 'twinlog check' says when it does."));
         Futures.await(broker.service(History.class)
                 .record(new Event(
-                        "restore-accepted-" + link.spec().id() + "-" + link.generation() + "-" + stamp,
+                        Acceptance.eventPrefix(link) + stamp,
                         System.currentTimeMillis(),
                         link.name(),
                         link.generation(),

@@ -45,11 +45,6 @@ final class SourceLogs {
 
     /** What a cluster has stored of the writer's history: see {@link Restores} and {@link Acceptance#stamp}. */
     record Followed(long stamp, long accepted) {
-        static Followed of(LinkView view, Link link) {
-            return new Followed(
-                    Restores.stamp(view, link), Acceptance.of(view, link).stamp());
-        }
-
         /** Whether it is from before a restore, so that equal epochs may name other records. */
         boolean isUnlike(Followed writers) {
             return stamp > writers.stamp || accepted < writers.accepted;
@@ -151,7 +146,8 @@ final class SourceLogs {
         ToLongFunction<UnifiedLog> cleanedBelow =
                 broker.service(Mirror.class).reach.now(broker);
         Optional<Cuts> cuts = view.cuts(link);
-        Followed own = Followed.of(view, link);
+        Followed own = new Followed(
+                Restores.stamp(view, link), Acceptance.of(view, link).stamp());
         boolean comparable = call.followed() == null || !call.followed().isUnlike(own);
         List<@Nullable SourceLog> logs = new ArrayList<>();
         for (Wanted wanted : call.partitions()) {
