@@ -101,6 +101,17 @@ final class Disasters {
         }
         sandbox.heal(site.toString());
         sandbox.start(site.toString());
+        if (lostBy == Step.FAILOVER_POWER_LOSS) {
+            long startUs = Clock.nowUs();
+            long[] ends = Topics.logEnds(layout, addresses, addresses.direct(site));
+            timeline.accept(new Fault(
+                    "the logs that " + site + " came back with",
+                    startUs,
+                    Clock.nowUs(),
+                    0,
+                    null,
+                    IntStream.range(0, ends.length).boxed().collect(Collectors.toMap(i -> i, i -> ends[i]))));
+        }
     }
 
     /** Follows the manual's page on a lost region. */

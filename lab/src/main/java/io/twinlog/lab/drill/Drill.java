@@ -64,11 +64,13 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         narrator.accept("Checking what clients sent and got back against the promises.");
         Timeline timeline = workspace.timeline();
         List<Path> logs = nodes(sandbox).map(Node::output).toList();
-        Verdict verdict = Checker.check(layout, timeline, new RecordingFiles(workspace.records()), logs);
+        RecordingFiles recording = new RecordingFiles(workspace.records());
+        Verdict verdict = Checker.check(layout, timeline, recording, logs);
         if (timeline.bothRunning() && timeline.problems().isEmpty()) {
             verdict = verdict.and(ReplicaCheck.judge(
                     layout,
-                    Disasters.folders(nodes(sandbox).filter(Node::hasBroker).toList())));
+                    Disasters.folders(nodes(sandbox).filter(Node::hasBroker).toList()),
+                    recording.general()));
         }
         verdict = further.stream().reduce(verdict, Verdict::and);
         boolean kept = keep || !verdict.violations().isEmpty();
@@ -125,9 +127,15 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             try {
                 load.finish();
                 if (workspace.operations().bothRunning()) {
-                    operator.verify();
-                    operator.exportQuarantines();
-                    further.add(compareOffsets(layout, addresses));
+                    Stream.<Runnable>of(
+                                    operator::verify,
+                                    operator.books()::export,
+                                    () -> further.add(compareOffsets(layout, addresses)))
+                            .parallel()
+                            .forEach(Runnable::run);
+                    if (operator.replay(addresses)) {
+                        load.readReplayed();
+                    }
                 }
             } catch (Refusal e) {
                 operator.problem(String.valueOf(e.getMessage()));
@@ -173,6 +181,9 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         }
         if (profile.compacted()) {
             options.setting("log.cleaner.backoff.ms", "3000");
+        }
+        if (profile.deletes() || profile.shortRetention()) {
+            options.setting("log.retention.check.interval.ms", "1000").setting("log.initial.task.delay.ms", "1000");
         }
         if (profile.watchGrowth()) {
             options.setting("metadata.log.max.snapshot.interval.ms", "5000");

@@ -122,7 +122,7 @@ public final class ManualDrill {
             return Clock.seconds(flip.endUs() - flip.startUs());
         }
         Rejoin rejoin = operator.rejoin();
-        operator.exportQuarantines();
+        operator.account();
         return Clock.seconds(rejoin.endUs() - rejoin.startUs());
     }
 

@@ -1,20 +1,13 @@
 package io.twinlog.lab.drill;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.LeaderRotation;
-import io.twinlog.lab.drill.load.Payload;
-import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
-import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
-import io.twinlog.lab.drill.record.Event.Read;
-import io.twinlog.lab.drill.record.Recorder;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Flip;
@@ -22,11 +15,7 @@ import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.CommandRun;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
 final class Operator {
@@ -111,39 +101,23 @@ final class Operator {
         return rejoin;
     }
 
-    /** Records what both clusters' quarantines hold, in place of any earlier export. */
-    void exportQuarantines() {
-        Arrays.stream(Site.values()).forEach(this::exportQuarantine);
+    /** Records the quarantines, and what the last failover lost. */
+    void account() {
+        Stream.<Runnable>of(books()::export, () -> books().account(flips.size() - 1, writer()))
+                .parallel()
+                .forEach(Runnable::run);
     }
 
-    private void exportQuarantine(Site site) {
-        String lines = commands.run(site, "quarantine", "export").orThrow().stdout();
-        try (Recorder recorder = new Recorder(workspace.quarantine(site));
-                MappingIterator<JsonNode> records =
-                        Json.TEXT.readerFor(JsonNode.class).readValues(lines)) {
-            eachPartition(() -> records, (number, entry) -> {
-                JsonNode holder = entry.hasNonNull("value")
-                        ? entry
-                        : entry.path("headers").path(0);
-                ByteBuffer value = ByteBuffer.wrap(
-                        Base64.getDecoder().decode(holder.path("value").asText("")));
-                Read read = Payload.read(
-                        number,
-                        Role.QUARANTINE.at(site),
-                        entry.required("offset").asLong(),
-                        -1,
-                        value);
-                // The earlier records of a lost transaction are exported with it, but were never truncated.
-                if (!entry.path("before_cut").asBoolean()) {
-                    recorder.accept(read);
-                }
-                if (entry.path("transaction").asText().equalsIgnoreCase("committed")) {
-                    recorder.accept(new ExportedAsCommitted(read.transaction()));
-                }
-            });
-        } catch (IOException e) {
-            throw new Refusal("The quarantine export of " + site + " could not be recorded (" + e + ").");
+    /** Puts back what the failovers lost, if there were any. Most of it is on both clusters, and must be written once. */
+    boolean replay(Bootstraps addresses) {
+        if (!rejoins.isEmpty()) {
+            books().replay(List.of(Site.values()), addresses.direct(writer()));
         }
+        return !rejoins.isEmpty();
+    }
+
+    Books books() {
+        return new Books(layout, workspace, commands);
     }
 
     void verify() {

@@ -137,7 +137,7 @@ final class Scenario {
                         rejoin.suffixes().values().stream()
                                 .mapToLong(suffix -> suffix.end() - suffix.start())
                                 .sum()));
-        operator.exportQuarantines();
+        operator.account();
     }
 
     private void replaceStandby(Step step) {

@@ -3,7 +3,6 @@ package io.twinlog.lab.drill;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.load.Shard;
-import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Timeline;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,8 +25,8 @@ record Workspace(Path dir) {
         return records().resolve("shard-" + shard.index());
     }
 
-    Path quarantine(Site site) {
-        return records().resolve("quarantine-" + site);
+    Path books(String name) {
+        return records().resolve(name);
     }
 
     void saveSpan(Shard shard, long startUs, long endUs) {

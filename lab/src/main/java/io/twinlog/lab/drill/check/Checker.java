@@ -6,7 +6,6 @@ import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Recording;
 import io.twinlog.lab.drill.record.Timeline;
-import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +31,7 @@ public final class Checker {
         TransactionCheck transactions = new TransactionCheck(evidence);
         CrossingCheck crossing = new CrossingCheck(evidence);
         CompactionCheck compaction = new CompactionCheck(evidence, transactions);
+        BooksCheck books = new BooksCheck(evidence);
         List<Check> checks = List.of(
                 new WriteCheck(evidence),
                 new CopyCheck(evidence),
@@ -44,6 +44,8 @@ public final class Checker {
                 compaction,
                 new PipelineCheck(evidence),
                 new ExpiryCheck(evidence),
+                new HeadCheck(evidence),
+                books,
                 flipTimes,
                 steady);
         LongAdder unread = new LongAdder();
@@ -69,7 +71,7 @@ public final class Checker {
                 .forEach(failure -> findings.add(
                         Rule.NO_FATAL_ERROR,
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
-        NodeLogs logs = new NodeLogs(timeline.faults().stream().map(Fault::what).toList(), nodeLogs);
+        NodeLogs logs = new NodeLogs(timeline.faults(), nodeLogs);
         for (Path log : nodeLogs) {
             logs.unexplainedErrors(log).forEach(error -> findings.add(Rule.NO_UNEXPLAINED_ERROR, error));
         }
@@ -77,6 +79,7 @@ public final class Checker {
         Map<String, Number> figures = flipFigures(timeline, flips);
         steady.addTo(figures);
         compaction.addTo(figures);
+        books.addTo(figures);
         if (crossing.inDoubt() > 0) {
             figures.put("commits_in_doubt", crossing.inDoubt());
         }

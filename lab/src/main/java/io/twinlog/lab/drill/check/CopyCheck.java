@@ -26,7 +26,8 @@ record CopyCheck(Evidence evidence) implements Check {
         partition.reads.forEach((reader, reads) -> {
             switch (reader.role()) {
                 case WATCHER -> requireKept(partition, partition.log, reads);
-                case COMMITTED_WATCHER, GROUP, LIGHT_GROUP -> requireKept(partition, partition.visible, reads);
+                case COMMITTED_WATCHER, GROUP, LIGHT_GROUP, LIBRDKAFKA_GROUP, LATEST_GROUP ->
+                    requireKept(partition, partition.visible, reads);
                 default -> {}
             }
         });

@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.check;
 import static io.twinlog.lab.drill.check.TransactionCheck.describeEnd;
 
 import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Outcome;
@@ -16,6 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** P5: a switchover costs no transaction, and a failover leaves at most a commit's outcome unknown. */
 final class CrossingCheck implements Check {
+    /** Kafka's default for a transaction. */
+    private static final long TIMEOUT_US = 60 * Clock.SECOND_US;
+
     private final Evidence evidence;
     private final Timeline timeline;
 
@@ -70,7 +74,10 @@ final class CrossingCheck implements Check {
         return inDoubt.size();
     }
 
-    /** A fault, or a failover since its producer last began a transaction that committed. */
+    /**
+     * A failover since its producer last began a transaction that committed, or a fault in that time that ends one on stock
+     * Kafka too: by an unclean election, by the transaction's timeout, or by costing a pipeline's member its partitions.
+     */
     private boolean hasAnotherCause(Ended end) {
         long sinceUs = evidence.ended().values().stream()
                 .filter(earlier -> earlier.outcome() == Outcome.COMMITTED
@@ -82,7 +89,11 @@ final class CrossingCheck implements Check {
         return timeline.flips().stream()
                         .anyMatch(flip -> flip.failover() && flip.endUs() > sinceUs && flip.startUs() < end.doneUs())
                 || timeline.faults().stream()
-                        .anyMatch(fault -> fault.endUs() > sinceUs && fault.startUs() < end.doneUs());
+                        .filter(fault -> fault.endUs() > sinceUs && fault.startUs() < end.doneUs())
+                        .anyMatch(fault -> fault.unclean()
+                                || end.doneUs() - end.beganUs() >= TIMEOUT_US
+                                || (Client.ownerOf(end.transaction()).role() != Client.Role.TRANSACTOR
+                                        && Excuses.mayHideBrokers(fault)));
     }
 
     private Optional<Flip> during(Ended end, boolean failover) {

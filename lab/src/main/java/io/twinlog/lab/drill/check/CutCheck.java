@@ -26,6 +26,7 @@ record CutCheck(Evidence evidence) implements Check {
     public void examine(PartitionHistory partition) {
         for (Site site : Site.values()) {
             partition.readsOf(Role.QUARANTINE.at(site)).forEach(read -> requireTruncated(partition, read));
+            partition.readsOf(Role.EXPORTED_BEFORE_CUT.at(site)).forEach(read -> requireAborted(partition, read));
         }
         if (evidence.timeline().bothRunning()) {
             Arrays.stream(Site.values()).forEach(site -> requireDiscardedSaved(partition, site));
@@ -215,6 +216,25 @@ record CutCheck(Evidence evidence) implements Check {
         return partition.readsOf(Role.QUARANTINE.at(site)).stream()
                 .map(Place::of)
                 .collect(Collectors.toSet());
+    }
+
+    /** The export says that this record had crossed, and is in the log as an aborted one. */
+    private static void requireAborted(PartitionHistory partition, Read exported) {
+        if (partition.cleaned(exported.offset())
+                || partition.torn(exported.transaction())
+                || partition.tears.reused(exported.offset())) {
+            return;
+        }
+        if (partition
+                .log
+                .at(exported.offset())
+                .filter(kept -> kept.id() == exported.id() && !partition.visible.holds(kept))
+                .isEmpty()) {
+            partition.report(
+                    Rule.SUFFIX_QUARANTINED,
+                    describe(exported) + ", which is no aborted record there; the log has "
+                            + partition.log.describe(exported.offset()));
+        }
     }
 
     /** A retry can land on the very offset from which its first copy was truncated, so that is allowed. */

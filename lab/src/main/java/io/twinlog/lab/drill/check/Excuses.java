@@ -14,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +37,8 @@ final class Excuses {
 
     /** A member leaves a dead region, hears of its dismissal at a heartbeat, and may have paused the partition. */
     private static final long DISMISSAL_US = 30 * SECOND_US;
+
+    private static final Pattern UNNOTICED = Pattern.compile("(pause|wipe the) witness|(slow|flap|cut) the line");
 
     /** A stretch of time, both ends included. */
     record Span(long startUs, long endUs) {
@@ -88,13 +92,19 @@ final class Excuses {
 
     /** The first offset that the loss of power before this failover took from the old writer's disks, which cannot list or save it. */
     long lostWithPowerFrom(Flip flip, int partition) {
+        // Kafka elects one replica and cuts the others to it, so what that one kept counts, whatever another lost.
+        return Math.max(
+                lostFrom(partition, reignStartUs(flip), flip.startUs()).orElse(Long.MAX_VALUE),
+                lostFrom(partition, flip.endUs(), rejoinedUs(flip)).orElse(0));
+    }
+
+    private OptionalLong lostFrom(int partition, long fromUs, long untilUs) {
         return timeline.faults().stream()
-                .filter(fault -> fault.startUs() > reignStartUs(flip) && fault.startUs() < flip.startUs())
+                .filter(fault -> fault.startUs() > fromUs && fault.startUs() < untilUs)
                 .map(Timeline.Fault::lostFrom)
-                .filter(Objects::nonNull)
-                .mapToLong(lostFrom -> lostFrom.getOrDefault(partition, Long.MAX_VALUE))
-                .min()
-                .orElse(Long.MAX_VALUE);
+                .filter(lostFrom -> lostFrom != null && lostFrom.containsKey(partition))
+                .mapToLong(lostFrom -> Objects.requireNonNull(lostFrom.get(partition)))
+                .min();
     }
 
     /** Whether a failover may have lost or clamped this commit before the record was read. */
@@ -122,15 +132,38 @@ final class Excuses {
                 .filter(flip -> flip.failover() && atUs < flip.endUs() + DISMISSAL_US);
     }
 
+    /** The first moment between two readings at which a failover may have dismissed their reader; otherwise the second's. */
+    long firstFailoverUs(long previousUs, long atUs) {
+        return timeline.flips().stream()
+                .filter(flip -> flip.failover() && previousUs < flip.endUs() + DISMISSAL_US)
+                .mapToLong(flip -> flip.startUs() + 1)
+                .reduce(atUs, Math::min);
+    }
+
     /** Whether a client may have waited in vain for a broker between these times. A frozen region stays in its lists. */
     boolean brokersSilent(long fromUs, long untilUs) {
         return Stream.concat(
-                        timeline.faults().stream().map(f -> new Span(f.startUs(), f.endUs())),
+                        timeline.faults().stream()
+                                .filter(Excuses::mayHideBrokers)
+                                .map(f -> new Span(f.startUs(), f.endUs())),
                         timeline.flips().stream()
                                 .filter(Flip::failover)
                                 .map(f -> new Span(
                                         f.startUs(), f.step() == Step.FAILOVER_SILENT ? rejoinedUs(f) : f.endUs())))
                 .anyMatch(span -> span.overlaps(fromUs - BUFFERED_US, untilUs));
+    }
+
+    /** Clients cannot notice the loss of the witness alone, or of one line: the writer keeps its lease. */
+    static boolean mayHideBrokers(Timeline.Fault fault) {
+        return !UNNOTICED.matcher(fault.what()).lookingAt();
+    }
+
+    /** When the flip was over, and so was any fault that struck it. */
+    long repairedUs(Flip flip) {
+        return timeline.faults().stream()
+                .filter(fault -> fault.startUs() < flip.endUs() + RECOVERY_US)
+                .mapToLong(Timeline.Fault::endUs)
+                .reduce(flip.endUs(), Math::max);
     }
 
     boolean calm(long fromUs, long untilUs) {

@@ -29,6 +29,8 @@ final class FlipTimes implements Check {
         final Map<Integer, Long> firstWriteUs = new ConcurrentHashMap<>();
         final Map<Integer, Client> firstWriter = new ConcurrentHashMap<>();
         final Map<Client, Long> firstReadUs = new ConcurrentHashMap<>();
+        /** The librdkafka groups that got past the cut. They stay behind on purpose, and so are not timed. */
+        final Set<Client> caughtUp = ConcurrentHashMap.newKeySet();
         /** By transaction, when the new writer first acknowledged a record of it. */
         final Map<Long, Long> transactionUs = new ConcurrentHashMap<>();
 
@@ -96,7 +98,14 @@ final class FlipTimes implements Check {
     private void timeReads(PartitionHistory partition, Flip flip, Tally tally) {
         long nextFlipUs = evidence.excuses().nextFlipUs(flip);
         partition.reads.forEach((reader, reads) -> {
-            if (reader.role() == Role.GROUP || reader.role() == Role.LIGHT_GROUP) {
+            if (reader.role() == Role.LIBRDKAFKA_GROUP) {
+                if (reads.stream()
+                        .anyMatch(read -> read.atUs() > flip.startUs()
+                                && Excuses.pastCut(flip, partition.number, read.offset())
+                                && partition.log.holds(read))) {
+                    tally.caughtUp.add(reader);
+                }
+            } else if (reader.role().isGroup()) {
                 reads.stream()
                         .filter(read -> read.atUs() > flip.startUs() && read.atUs() < nextFlipUs)
                         .filter(read ->
@@ -118,7 +127,7 @@ final class FlipTimes implements Check {
                     .forEach(partition -> evidence.findings()
                             .add(Rule.CLIENTS_RESUME, layout.name(partition) + " acknowledged nothing after " + flip));
             layout.groups().stream()
-                    .filter(group -> !tally.firstReadUs.containsKey(group))
+                    .filter(group -> !tally.firstReadUs.containsKey(group) && !tally.caughtUp.contains(group))
                     .forEach(group ->
                             evidence.findings().add(Rule.CLIENTS_RESUME, group + " read nothing new after " + flip));
             requireCommits(evidence.timeline().flips().get(i));
@@ -159,12 +168,14 @@ final class FlipTimes implements Check {
     }
 
     private void requireCommits(Flip flip) {
-        Set<Client> committed = firstCommitsUs(flip).keySet();
-        IntStream.range(0, evidence.layout().profile().openTransactions())
-                .mapToObj(i -> new Client(Role.TRANSACTOR, i))
-                .filter(client -> !committed.contains(client))
+        Map<Client, Long> committedUs = firstCommitsUs(flip);
+        long dueUs = evidence.excuses().repairedUs(flip) + MINUTE_US;
+        evidence.layout().transactors().stream()
+                .filter(client -> committedUs.getOrDefault(client, Long.MAX_VALUE) > dueUs)
                 .forEach(client -> evidence.findings()
-                        .add(Rule.CLIENTS_RESUME, client + " committed nothing after " + flip.describe()));
+                        .add(
+                                Rule.CLIENTS_RESUME,
+                                client + " committed nothing after " + flip.describe() + " for a minute or more"));
     }
 
     List<FlipFigures> figures() {

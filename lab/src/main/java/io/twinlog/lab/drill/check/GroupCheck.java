@@ -6,21 +6,26 @@ import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Read;
+import io.twinlog.lab.drill.record.Event.Refreshed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** P3: each group reads every surviving record, in order, and none again once it has committed. */
 final class GroupCheck implements Check {
     private final Evidence evidence;
     private final Places places;
+    private final Map<Client, Long> firstContactUs;
     private final Map<Integer, List<Client>> groupsOfPartition = new HashMap<>();
 
     GroupCheck(Evidence evidence) {
         this.evidence = evidence;
         this.places = new Places(evidence);
+        this.firstContactUs = evidence.general(Refreshed.class)
+                .collect(Collectors.toMap(Refreshed::client, Refreshed::atUs, Math::min));
         for (Client group : evidence.layout().groups()) {
             evidence.layout()
                     .partitionsOf(group)
@@ -45,7 +50,8 @@ final class GroupCheck implements Check {
 
     private void follow(PartitionHistory partition, Client group) {
         List<Read> expected = partition.visible.records();
-        int next = 0;
+        int first = group.role() == Client.Role.LATEST_GROUP ? beginning(partition, group) : 0;
+        int next = first;
         long previousOffset = -1;
         long previousUs = 0;
         // Markers and aborted records move a position unseen.
@@ -53,7 +59,11 @@ final class GroupCheck implements Check {
         for (Read read : partition.readsOf(group)) {
             if (partition.visible.holds(read)) {
                 int index = partition.visible.indexFrom(read.offset());
-                if (index > next) {
+                if (index < first && olderThanGroup(partition, read)) {
+                    partition.report(
+                            Rule.NO_REREAD_BELOW_COMMIT,
+                            describe(read) + ", which is from before it began at the latest offset");
+                } else if (index > next) {
                     explainSkip(partition, read, expected.subList(next, index), reached);
                 } else if (index < next && read.offset() <= previousOffset) {
                     requireUncommitted(partition, read, previousUs);
@@ -77,6 +87,31 @@ final class GroupCheck implements Check {
                     group + " never read offset " + expected.get(next).offset() + " or the "
                             + (expected.size() - next - 1) + " records after it");
         }
+    }
+
+    /** A group that starts from the latest offset is at work before the drill begins, so all that was sent since is its to read. */
+    private int beginning(PartitionHistory partition, Client group) {
+        List<Read> records = partition.visible.records();
+        long firstRead =
+                partition.readsOf(group).stream().findFirst().map(Read::offset).orElse(Long.MAX_VALUE);
+        return (int) records.stream()
+                .takeWhile(record -> record.offset() < firstRead
+                        && partition
+                                .sendOf(record)
+                                .filter(sent ->
+                                        sent.sentUs() > evidence.timeline().startUs())
+                                .isEmpty())
+                .count();
+    }
+
+    /** It began at some moment after its first metadata. In a ledger, an open transaction may then have held the latest offset back. */
+    private boolean olderThanGroup(PartitionHistory partition, Read read) {
+        long bornUs = firstContactUs.getOrDefault(read.reader(), 0L);
+        return !partition.transactional
+                && partition
+                        .sendOf(read)
+                        .filter(sent -> sent.acknowledged() && sent.doneUs() < bornUs)
+                        .isPresent();
     }
 
     /** Behind an open transaction, no later record shows that the group went on past a reused offset. Its last commit does. */
@@ -131,6 +166,7 @@ final class GroupCheck implements Check {
         return partition.resets.stream()
                 .anyMatch(reset -> reset.reader().equals(read.reader())
                         && reset.offset() >= commit.offset()
+                        && (reset.logStart() > reset.offset() || partition.tears.beyond(reset.offset(), reset.atUs()))
                         && reset.atUs() > Math.max(commit.sentUs(), previousUs)
                         && reset.atUs() < read.atUs());
     }

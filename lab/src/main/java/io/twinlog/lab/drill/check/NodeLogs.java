@@ -1,5 +1,7 @@
 package io.twinlog.lab.drill.check;
 
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Timeline.Fault;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,12 +9,16 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Finds the errors in a node's log that the drill's own faults do not explain. */
@@ -26,12 +32,14 @@ final class NodeLogs {
     private static final Pattern TOO_EARLY =
             Pattern.compile("ControllerApis.*apiKey=ELECT_LEADERS.*AuthorizerNotReadyException");
 
-    private static final String AFTER = "after: ";
+    private static final Pattern CONDITION = Pattern.compile("(after|during): (.*)");
+    private static final Pattern TIME = Pattern.compile("^\\[(\\S+) (\\d\\d:\\d\\d:\\d\\d),");
+    private static final long AFTERMATH_US = 10 * Clock.SECOND_US;
     private static final int LONGEST_ENTRY = 20_000;
     private static final int LONGEST_EXCERPT = 500;
 
     /** What stock Kafka logs as an error when other nodes or clients die or come back. */
-    private final List<Pattern> stock;
+    private final List<Predicate<String>> stock;
 
     private final ZeroedAnswers zeroedAnswers;
 
@@ -39,24 +47,39 @@ final class NodeLogs {
      * @param faults those that the drill caused, since some errors are explained only by one kind
      * @param logs of all nodes, since one error is explained only by what another node did
      */
-    NodeLogs(List<String> faults, List<Path> logs) {
+    NodeLogs(List<Fault> faults, List<Path> logs) {
         stock = patterns(faults);
-        zeroedAnswers =
-                new ZeroedAnswers(faults.stream().anyMatch(fault -> fault.contains("pause ")) ? logs : List.of());
+        zeroedAnswers = new ZeroedAnswers(
+                faults.stream().anyMatch(fault -> fault.what().contains("pause ")) ? logs : List.of());
     }
 
-    private static List<Pattern> patterns(List<String> faults) {
-        List<Pattern> patterns = new ArrayList<>();
-        boolean applies = true;
+    private static List<Predicate<String>> patterns(List<Fault> faults) {
+        List<Predicate<String>> patterns = new ArrayList<>();
+        Predicate<String> applies = entry -> true;
         for (String line : explanations()) {
-            if (line.startsWith(AFTER)) {
-                Pattern cause = Pattern.compile(line.substring(AFTER.length()));
-                applies = faults.stream().anyMatch(cause.asPredicate());
-            } else if (applies && !line.isBlank() && !line.startsWith("#")) {
-                patterns.add(Pattern.compile(line, Pattern.DOTALL));
+            Matcher condition = CONDITION.matcher(line);
+            if (condition.matches()) {
+                Predicate<String> cause = Pattern.compile(condition.group(2)).asPredicate();
+                boolean timed = condition.group(1).equals("during");
+                applies = entry ->
+                        faults.stream().anyMatch(fault -> cause.test(fault.what()) && (!timed || during(fault, entry)));
+            } else if (!line.isBlank() && !line.startsWith("#")) {
+                patterns.add(Pattern.compile(line, Pattern.DOTALL).asPredicate().and(applies));
             }
         }
         return patterns;
+    }
+
+    private static boolean during(Fault fault, String entry) {
+        Matcher time = TIME.matcher(entry);
+        if (!time.find()) {
+            return false;
+        }
+        long atUs = LocalDateTime.parse(time.group(1) + "T" + time.group(2))
+                        .atZone(ZoneId.systemDefault())
+                        .toEpochSecond()
+                * Clock.SECOND_US;
+        return atUs + Clock.SECOND_US > fault.startUs() && atUs < fault.endUs() + AFTERMATH_US;
     }
 
     private static List<String> explanations() {
@@ -99,7 +122,7 @@ final class NodeLogs {
                         .limit(2)
                         .noneMatch(origin ->
                                 origin.group().toLowerCase(Locale.ROOT).contains("twinlog"))
-                && (stock.stream().anyMatch(known -> known.matcher(entry).find())
+                && (stock.stream().anyMatch(known -> known.test(entry))
                         || (loadingAcls && TOO_EARLY.matcher(entry).find())
                         || zeroedAnswers.explain(entry));
     }

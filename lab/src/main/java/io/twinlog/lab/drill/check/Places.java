@@ -57,8 +57,12 @@ final class Places {
         Set<Dismissal> used = new HashSet<>();
         for (Reread reread : rereads) {
             Read read = reread.read;
+            // librdkafka hands out one partition's backlog before it turns to the next.
+            long noticedUs = read.reader().role() == Role.LIBRDKAFKA_GROUP
+                    ? evidence.excuses().firstFailoverUs(reread.previousUs, read.atUs())
+                    : read.atUs();
             boolean dismissed = evidence.excuses()
-                    .failoverJustBefore(read.atUs())
+                    .failoverJustBefore(noticedUs)
                     .filter(flip -> used.add(new Dismissal(read.reader(), read.partition(), flip.startUs())))
                     .isPresent();
             if (!dismissed
@@ -92,7 +96,8 @@ final class Places {
     /** Kafka's classic consumer gives up its partitions whenever it has lost its metadata, as when its brokers do not answer. */
     private boolean rejoinedByItself(Reread reread) {
         Client group = reread.read.reader();
-        return group.groupStyle() == GroupStyle.CLASSIC_PROTOCOL
+        return group.role() != Role.LIBRDKAFKA_GROUP
+                && group.groupStyle() == GroupStyle.CLASSIC_PROTOCOL
                 && evidence.excuses()
                         .brokersSilent(
                                 Objects.requireNonNullElse(contactsOf(group).lower(reread.previousUs), 0L),
@@ -104,6 +109,7 @@ final class Places {
     }
 
     private static boolean member(Client group) {
-        return group.role() == Role.GROUP && group.groupStyle() != GroupStyle.RESUMING;
+        return group.role() == Role.LIBRDKAFKA_GROUP
+                || (group.role() != Role.LIGHT_GROUP && group.groupStyle() != GroupStyle.RESUMING);
     }
 }

@@ -1,6 +1,7 @@
 package io.twinlog.lab.drill.check;
 
 import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.record.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,8 +31,10 @@ public final class ReplicaCheck {
     }
 
     /** @param logDirs the data directories of all brokers, which have stopped */
-    public static Verdict judge(Layout layout, List<Path> logDirs) {
+    public static Verdict judge(Layout layout, List<Path> logDirs, List<Event> general) {
         ReplicaCheck check = new ReplicaCheck(layout);
+        HeadCheck.finalStarts(layout, general)
+                .forEach((partition, start) -> check.requireHead(ReplicaLog.of(partition, logDirs), start));
         IntStream.range(0, layout.profile().partitions())
                 .parallel()
                 .forEach(partition -> check.compare(partition, ReplicaLog.of(layout, partition, logDirs)));
@@ -66,6 +69,20 @@ public final class ReplicaCheck {
         if (shared < longest.end() && (replica.end() > 0 || !expires || compacted)) {
             differs(replica, longest, shared);
         }
+    }
+
+    /** Any replica may be elected, so each must hold all that the writer serves. */
+    private void requireHead(List<ReplicaLog> replicas, long start) {
+        long end = replicas.stream().mapToLong(ReplicaLog::end).max().orElse(0);
+        for (ReplicaLog replica : replicas) {
+            if (start < end && (replica.start() > start || replica.batches.isEmpty())) {
+                findings.add(
+                        Rule.HEAD_KEPT,
+                        "%s holds offsets %d to %d, but the writer serves them from %d"
+                                .formatted(replica.folder, replica.start(), replica.end(), start));
+            }
+        }
+        finish(replicas);
     }
 
     private void compareViews(List<ReplicaLog> replicas, boolean compacted) {

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -53,8 +54,12 @@ public final class ReplicaLog implements AutoCloseable {
 
     /** The replicas of a partition that these data directories hold. */
     static List<ReplicaLog> of(Layout layout, int partition, List<Path> logDirs) {
+        return of(layout.name(partition), logDirs);
+    }
+
+    static List<ReplicaLog> of(TopicPartition partition, List<Path> logDirs) {
         return logDirs.stream()
-                .map(logDir -> logDir.resolve(layout.name(partition).toString()))
+                .map(logDir -> logDir.resolve(partition.toString()))
                 .filter(Files::isDirectory)
                 .map(ReplicaLog::new)
                 .toList();

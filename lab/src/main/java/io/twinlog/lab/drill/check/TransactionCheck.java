@@ -71,7 +71,7 @@ final class TransactionCheck implements Check {
         }
 
         partition.reads.forEach((reader, reads) -> {
-            if (reader.role() == Role.GROUP || reader.role() == Role.COMMITTED_WATCHER) {
+            if (reader.role().isGroup() || reader.role() == Role.COMMITTED_WATCHER) {
                 reads.stream()
                         .filter(read -> read.transaction() != 0 && !partition.visible.holds(read))
                         .forEach(read -> explainRead(partition, read));

@@ -25,6 +25,11 @@ record Cast(Stage stage, Shard shard) {
         chunks(clients(Role.LIGHT_PRODUCER, profile.stockProducers(), profile.producers()), LIGHT_PRODUCERS_A_THREAD)
                 .forEach(some -> workers.add(new LightProducers(stage, some)));
         clients(Role.TRANSACTOR, 0, profile.openTransactions()).forEach(c -> workers.add(new Transactor(stage, c)));
+        clients(Role.LIBRDKAFKA_PRODUCER, 0, profile.librdkafkaClients())
+                .forEach(c -> workers.add(new LibrdkafkaProducer(stage, c)));
+        clients(Role.LIBRDKAFKA_TRANSACTOR, 0, profile.librdkafkaClients())
+                .forEach(c -> workers.add(new LibrdkafkaTransactor(stage, c)));
+        clients(Role.DELETER, 0, profile.deletes() ? 1 : 0).forEach(c -> workers.add(new Deleter(stage, c)));
         topicSets(topic -> true)
                 .forEach(topics -> workers.add(new Prober(stage, new Client(Role.PROBE, topics[0]), topics)));
         if (shard.owns(0)) {
@@ -46,16 +51,34 @@ record Cast(Stage stage, Shard shard) {
     List<Worker> readers() {
         Profile profile = stage.layout.profile();
         List<Worker> workers = directReaders(Role.WATCHER, Role.COMMITTED_WATCHER);
-        clients(Role.GROUP, 0, profile.stockGroups()).forEach(c -> workers.add(new StockGroup(stage, c)));
+        stage.layout.groups().stream()
+                .filter(c -> c.role() != Role.LIGHT_GROUP && c.role() != Role.LATEST_GROUP && shard.owns(c.index()))
+                .forEach(c -> workers.add(
+                        c.role() == Role.LIBRDKAFKA_GROUP ? new LibrdkafkaGroup(stage, c) : new StockGroup(stage, c)));
         chunks(clients(Role.LIGHT_GROUP, profile.stockGroups(), profile.groups()), LIGHT_GROUPS_A_THREAD)
                 .forEach(some -> workers.add(new LightGroups(stage, some)));
         return workers;
+    }
+
+    /** They start once the logs have records, which they must never be given. */
+    List<Worker> latecomers() {
+        return stage.layout.groups().stream()
+                .filter(c -> c.role() == Role.LATEST_GROUP && shard.owns(c.index()))
+                .<Worker>map(c -> new StockGroup(stage, c))
+                .toList();
     }
 
     List<Worker> scanners() {
         return stage.layout.profile().shortRetention()
                 ? List.of()
                 : directReaders(Role.SCANNER, Role.COMMITTED_SCANNER);
+    }
+
+    List<Worker> replayScanners() {
+        return Arrays.stream(Site.values())
+                .flatMap(site -> topicSets(topic -> true)
+                        .<Worker>map(topics -> new DirectReader(stage, Role.REPLAY_SCANNER.at(site), topics)))
+                .toList();
     }
 
     private List<Worker> directReaders(Role uncommitted, Role committed) {

@@ -1,5 +1,7 @@
 package io.twinlog.lab.drill.load;
 
+import io.twinlog.lab.drill.load.Share.Assignment;
+import io.twinlog.lab.drill.load.Share.Order;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.record.Clock;
@@ -56,6 +58,11 @@ final class Crew implements Share {
                 launch(cast.scanners(), readers);
                 join(readers, SCAN_LIMIT);
             }
+            case READ_REPLAYED -> {
+                stage.replayEnds.complete(Topics.logEnds(stage.layout, stage.addresses));
+                launch(cast.replayScanners(), readers);
+                join(readers, SCAN_LIMIT);
+            }
         }
     }
 
@@ -68,6 +75,12 @@ final class Crew implements Share {
         launch(cast.readers(), readers);
         launch(cast.pipeline(), pipeline);
         launch(cast.sources(), sources);
+        awaitReady();
+        launch(cast.latecomers(), readers);
+        awaitReady();
+    }
+
+    private void awaitReady() {
         Await.until(
                 START_LIMIT,
                 () -> unready().findAny().isEmpty(),

@@ -24,7 +24,8 @@ final class DirectReader extends Worker {
 
     @Override
     void work() {
-        boolean committed = client.role() == Role.COMMITTED_WATCHER || client.role() == Role.COMMITTED_SCANNER;
+        boolean committed = client.role() != Role.WATCHER && client.role() != Role.SCANNER;
+        boolean afterReplay = client.role() == Role.REPLAY_SCANNER;
         try (var consumer = stage.consumer(
                 client,
                 Map.of(
@@ -39,9 +40,10 @@ final class DirectReader extends Worker {
                         "request.timeout.ms",
                         5_000))) {
             consumer.assign(partitions);
-            partitions.forEach(partition -> consumer.seek(partition, 0));
+            partitions.forEach(partition ->
+                    consumer.seek(partition, afterReplay ? stage.finalEnds.join()[stage.layout.number(partition)] : 0));
             ready = true;
-            Drain drain = new Drain(stage.layout, consumer, stage.finalEnds);
+            Drain drain = new Drain(stage.layout, consumer, afterReplay ? stage.replayEnds : stage.finalEnds);
             while (!drain.over()) {
                 try {
                     drain.poll().forEach(record -> stage.events.accept(stage.read(client, record)));

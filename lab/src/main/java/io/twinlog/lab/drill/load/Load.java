@@ -67,6 +67,11 @@ public final class Load implements Closeable {
         order(Order.READ_TO_END);
     }
 
+    /** Reads what has been written since {@link #finish}. */
+    public void readReplayed() {
+        order(Order.READ_REPLAYED);
+    }
+
     private void order(Order order) {
         List<Callable<Order>> tasks = shares.stream()
                 .<Callable<Order>>map(share -> () -> {

@@ -17,7 +17,8 @@ interface Share extends Closeable {
         STOP_PROBES,
         STOP_SOURCES,
         STOP_PIPELINE,
-        READ_TO_END
+        READ_TO_END,
+        READ_REPLAYED
     }
 
     /** Returns once the order is carried out. */

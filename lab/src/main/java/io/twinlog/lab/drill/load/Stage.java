@@ -38,6 +38,10 @@ final class Stage {
     final CompletableFuture<long[]> inputEnds = new CompletableFuture<>();
 
     final CompletableFuture<long[]> finalEnds = new CompletableFuture<>();
+
+    /** Those after the replay. */
+    final CompletableFuture<long[]> replayEnds = new CompletableFuture<>();
+
     private final long seed;
 
     Stage(Layout layout, Bootstraps addresses, long seed, Consumer<Event> events) {

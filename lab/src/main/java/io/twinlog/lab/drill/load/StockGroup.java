@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -49,6 +50,10 @@ final class StockGroup extends Worker {
             // After an unclean election such a commit can lie outside the log, and the checker must hear of that.
             settings.put("auto.offset.reset", "none");
         }
+        boolean latest = client.role() == Client.Role.LATEST_GROUP;
+        if (latest) {
+            settings.put("auto.offset.reset", "latest");
+        }
         try (var consumer = stage.consumer(client, settings)) {
             List<TopicPartition> partitions =
                     layout.partitionsOf(client).mapToObj(layout::name).toList();
@@ -69,9 +74,12 @@ final class StockGroup extends Worker {
             while (!drain.over()) {
                 for (var record : poll(drain, consumer)) {
                     stage.events.accept(stage.read(client, record));
-                    processed.put(
-                            new TopicPartition(record.topic(), record.partition()),
-                            new OffsetAndMetadata(record.offset() + 1));
+                    if (!latest || record.partition() % 2 == 0) {
+                        processed.put(
+                                new TopicPartition(record.topic(), record.partition()),
+                                new OffsetAndMetadata(
+                                        record.offset() + 1, latest ? record.leaderEpoch() : Optional.empty(), ""));
+                    }
                 }
                 if (client.habit() == Client.Habit.PAUSES) {
                     pauseAnother(consumer);
@@ -82,8 +90,10 @@ final class StockGroup extends Worker {
                 if (nowUs >= commitUs && !resumeDue) {
                     unanswered++;
                     OffsetCommitCallback note = (offsets, error) -> noteCommit(offsets, error, nowUs);
-                    if (client.habit() == Client.Habit.COMMITS_WITHOUT_EPOCHS) {
-                        consumer.commitAsync(Map.copyOf(processed), note);
+                    if (latest || client.habit() == Client.Habit.COMMITS_WITHOUT_EPOCHS) {
+                        // On the consumer protocol, a failed commit's callback is not given its offsets.
+                        Map<TopicPartition, OffsetAndMetadata> sent = Map.copyOf(processed);
+                        consumer.commitAsync(sent, (offsets, error) -> note.onComplete(sent, error));
                         processed.clear();
                     } else {
                         consumer.commitAsync(note);

@@ -5,6 +5,7 @@ import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +61,19 @@ public final class Topics {
         List<NewTopic> topics = IntStream.range(0, layout.profile().topics())
                 .mapToObj(topic -> new NewTopic(layout.topicName(topic), layout.width(), REPLICAS)
                         .configs(layout.compacted(topic) ? COMPACTED : settings))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (layout.profile().deletes()) {
+            topics.add(new NewTopic(layout.trimmedTopic(), Layout.SHORT_LIVED_WIDTH, REPLICAS)
+                    .configs(Map.of("min.insync.replicas", "2", "segment.ms", "1000")));
+            topics.add(new NewTopic(layout.expiringTopic(), Layout.SHORT_LIVED_WIDTH, REPLICAS)
+                    .configs(Map.of(
+                            "min.insync.replicas",
+                            "2",
+                            "segment.ms",
+                            "1000",
+                            "retention.ms",
+                            String.valueOf(Layout.EXPIRING_MS))));
+        }
         try (Admin admin = Admin.create(addresses.settingsFor(addresses.east()))) {
             int step = Math.max(1, PARTITIONS_A_REQUEST / layout.width());
             for (int from = 0; from < topics.size(); from += step) {
@@ -168,7 +181,11 @@ public final class Topics {
 
     /** Each partition's end on the writer, by partition number. */
     static long[] logEnds(Layout layout, Bootstraps addresses) {
-        Map<String, Object> settings = addresses.settingsFor(addresses.clients());
+        return logEnds(layout, addresses, addresses.clients());
+    }
+
+    public static long[] logEnds(Layout layout, Bootstraps addresses, String brokers) {
+        Map<String, Object> settings = addresses.settingsFor(brokers);
         // Half of these addresses may be frozen.
         settings.putAll(Stage.TUNED);
         List<TopicPartition> partitions = IntStream.range(0, layout.profile().partitions())
@@ -180,12 +197,12 @@ public final class Topics {
                     .mapToLong(partition -> Objects.requireNonNull(ends.get(partition)))
                     .toArray();
         } catch (KafkaException e) {
-            throw new Refusal("A new client could not get the log ends from " + addresses.clients() + " (" + e
-                    + "); see the brokers' logs.");
+            throw new Refusal(
+                    "A new client could not get the log ends from " + brokers + " (" + e + "); see the brokers' logs.");
         }
     }
 
-    private static <T> Optional<T> answer(KafkaFuture<T> future) {
+    static <T> Optional<T> answer(KafkaFuture<T> future) {
         return future.toCompletionStage()
                 .toCompletableFuture()
                 .handle((value, error) -> Optional.ofNullable(value))

@@ -75,6 +75,7 @@ abstract class Worker implements Runnable {
     final long send(Producer<byte[], byte[]> producer, Draft draft) {
         long id = client.id(++records);
 
+        long calledUs = Clock.nowUs();
         producer.send(record(id, draft), (metadata, error) -> {
             long offset = error == null ? metadata.offset() : -1;
             stage.events.accept(new Sent(
@@ -88,7 +89,7 @@ abstract class Worker implements Runnable {
                     Clock.nowUs()));
             // A direct producer expects refusals, and a transaction's errors are judged at its end.
             if (error != null
-                    && !timedOut(error, draft)
+                    && !timedOut(error, calledUs)
                     && draft.transaction() == 0
                     && client.site().isEmpty()) {
                 stage.failed(client, error);
@@ -98,9 +99,9 @@ abstract class Worker implements Runnable {
     }
 
     /** A batch whose time runs out just as it is refused fails with that refusal, which the client would have retried. */
-    private static boolean timedOut(Exception error, Draft draft) {
+    private static boolean timedOut(Exception error, long calledUs) {
         return error instanceof TimeoutException
-                || (error instanceof RetriableException && Clock.nowUs() - draft.dueUs() >= DELIVERY_TIMEOUT_US);
+                || (error instanceof RetriableException && Clock.nowUs() - calledUs >= DELIVERY_TIMEOUT_US);
     }
 
     private ProducerRecord<byte[], byte[]> record(long id, Draft draft) {

@@ -29,7 +29,24 @@ public record Client(Role role, int index) {
         COMMITTED_SCANNER,
         /** Stands for one cluster's quarantine export. */
         QUARANTINE,
-        PLAIN_PIPELINE;
+        PLAIN_PIPELINE,
+        LIBRDKAFKA_PRODUCER,
+        LIBRDKAFKA_GROUP,
+        LIBRDKAFKA_TRANSACTOR,
+        /** Starts from {@code latest}, and never commits in half of its partitions. */
+        LATEST_GROUP,
+        DELETER,
+        /** Stands for what one cluster's export says had crossed, and was aborted at a cut. */
+        EXPORTED_BEFORE_CUT,
+        /** Stands for the records that {@code lost} printed. Its index is the flip's. */
+        LOST,
+        /** Reads what the replay added to one cluster. */
+        REPLAY_SCANNER;
+
+        /** Whether it is a group whose reads and commits are checked. */
+        public boolean isGroup() {
+            return this == GROUP || this == LIGHT_GROUP || this == LIBRDKAFKA_GROUP || this == LATEST_GROUP;
+        }
 
         public Client at(Site site) {
             return new Client(this, site.ordinal());
@@ -78,14 +95,20 @@ public record Client(Role role, int index) {
     /** The cluster that this client is tied to; empty if it follows the link. */
     public Optional<Site> site() {
         return switch (role) {
-            case DIRECT_PRODUCER, WATCHER, COMMITTED_WATCHER, SCANNER, COMMITTED_SCANNER, QUARANTINE ->
-                Optional.of(Site.values()[index]);
+            case DIRECT_PRODUCER,
+                    WATCHER,
+                    COMMITTED_WATCHER,
+                    SCANNER,
+                    COMMITTED_SCANNER,
+                    QUARANTINE,
+                    EXPORTED_BEFORE_CUT,
+                    REPLAY_SCANNER -> Optional.of(Site.values()[index]);
             default -> Optional.empty();
         };
     }
 
     public boolean usesFirstTransactionProtocol() {
-        return index % 2 == 1;
+        return index % 2 == 1 || role == Role.LIBRDKAFKA_TRANSACTOR;
     }
 
     public GroupStyle groupStyle() {
@@ -101,7 +124,7 @@ public record Client(Role role, int index) {
     /** The name, with whatever sets this client apart from others in its role. */
     public String withStyle() {
         return switch (role) {
-            case GROUP ->
+            case GROUP, LATEST_GROUP ->
                 (this + " (" + groupStyle() + (habit() == Habit.NONE ? "" : ", " + habit()) + ")")
                         .toLowerCase(Locale.ROOT)
                         .replace('_', ' ');

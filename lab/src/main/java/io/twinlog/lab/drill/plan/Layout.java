@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -18,11 +19,16 @@ public final class Layout {
     public static final int DIRECT_TOPIC = 0;
     public static final int INPUT_TOPIC = 1;
     public static final int OUTPUT_TOPIC = 2;
+    public static final int SHORT_LIVED_WIDTH = 6;
+    public static final int EXPIRING_MS = 5_000;
     static final int FEWEST_TOPICS = 6;
     /** Where a profile has no compacted topic, this is its first ledger. */
     private static final int COMPACTED_TOPIC = 3;
 
     private static final int PARTITIONS_A_LIGHT_GROUP = 4;
+
+    /** One on each group protocol. */
+    private static final int LATEST_GROUPS = 2;
 
     private final Profile profile;
     private final int firstLedger;
@@ -121,7 +127,7 @@ public final class Layout {
     }
 
     public IntStream partitionsOf(Client group) {
-        if (group.role() == Role.GROUP) {
+        if (group.role() != Role.LIGHT_GROUP) {
             return Arrays.stream(topicsOfGroup(group.index())).flatMap(this::partitionsOf);
         }
         int first = firstPlain * width();
@@ -132,9 +138,41 @@ public final class Layout {
     }
 
     public List<Client> groups() {
-        return IntStream.range(0, profile.groups())
-                .mapToObj(i -> new Client(i < profile.stockGroups() ? Role.GROUP : Role.LIGHT_GROUP, i))
+        return Stream.of(
+                        clients(Role.GROUP, 0, profile.stockGroups()),
+                        clients(Role.LIGHT_GROUP, profile.stockGroups(), profile.groups()),
+                        clients(Role.LIBRDKAFKA_GROUP, 0, profile.librdkafkaClients()),
+                        clients(Role.LATEST_GROUP, 0, profile.latestGroups() ? LATEST_GROUPS : 0))
+                .flatMap(some -> some)
                 .toList();
+    }
+
+    /** The producers that always have a transaction open. */
+    public List<Client> transactors() {
+        return Stream.concat(
+                        clients(Role.TRANSACTOR, 0, profile.openTransactions()),
+                        clients(Role.LIBRDKAFKA_TRANSACTOR, 0, profile.librdkafkaClients()))
+                .toList();
+    }
+
+    private static Stream<Client> clients(Role role, int from, int until) {
+        return IntStream.range(from, until).mapToObj(i -> new Client(role, i));
+    }
+
+    /** The partitions whose records are soon deleted. They have no numbers, since nothing stays for the checker to read. */
+    public List<TopicPartition> shortLived() {
+        return Stream.of(trimmedTopic(), expiringTopic())
+                .flatMap(topic -> IntStream.range(0, profile.deletes() ? SHORT_LIVED_WIDTH : 0)
+                        .mapToObj(i -> new TopicPartition(topic, i)))
+                .toList();
+    }
+
+    public String trimmedTopic() {
+        return profile.prefix() + "-trimmed";
+    }
+
+    public String expiringTopic() {
+        return profile.prefix() + "-expiring";
     }
 
     /** The client's ID in Kafka, which is also its group ID or transactional ID. */

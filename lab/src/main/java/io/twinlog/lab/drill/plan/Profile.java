@@ -11,6 +11,7 @@ import java.util.Map;
  * @param openTransactions further stock producers, each of which always has a transaction open
  * @param faultKinds those to draw from, or none for all that the sandbox allows
  * @param faultMoments those to draw from, or none for all
+ * @param librdkafkaPython a Python that has confluent_kafka, or empty for no librdkafka clients
  * @param retentionS zero to keep every record, and scan both clusters at the end
  */
 public record Profile(
@@ -44,12 +45,17 @@ public record Profile(
         List<FaultKind> faultKinds,
         List<Moment> faultMoments,
         String libfaketime,
+        String librdkafkaPython,
+        boolean latestGroups,
+        boolean deletions,
         boolean compacted,
         boolean watchGrowth,
         boolean shortTimeouts,
         List<String> jvmOptions,
         Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
+
+    private static final int LIBRDKAFKA_CLIENTS = 4;
 
     public Profile {
         require(brokers >= 3, "brokers must be at least 3, for three replicas");
@@ -73,6 +79,7 @@ public record Profile(
                 controllers >= 3 || !faultKinds.contains(FaultKind.WIPE_CONTROLLER),
                 "wipe-controller needs three controllers");
         require(!libfaketime.isEmpty() || !faultKinds.contains(FaultKind.JUMP_CLOCK), "jump-clock needs libfaketime");
+        require(!secured || librdkafkaPython.isEmpty(), "librdkafka_python needs secured = false");
         boolean away = false;
         for (Step step : steps) {
             require(
@@ -80,6 +87,16 @@ public record Profile(
                     "in steps, each failover needs a rejoin after it before anything else, and each rejoin a failover");
             away = step == Step.FAULT ? away : step.losesRegion();
         }
+    }
+
+    /** So many producers, and as many groups and transactional producers. */
+    public int librdkafkaClients() {
+        return librdkafkaPython.isEmpty() ? 0 : LIBRDKAFKA_CLIENTS;
+    }
+
+    /** A secured sandbox's application may delete nothing. */
+    public boolean deletes() {
+        return deletions && !secured;
     }
 
     public boolean shortRetention() {

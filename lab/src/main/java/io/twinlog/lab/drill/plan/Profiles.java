@@ -25,6 +25,7 @@ public final class Profiles {
     public static final List<String> NAMES = List.of(
             "smoke",
             "demo",
+            "main-job",
             "chaos",
             "chaos-small",
             "chaos-short",
@@ -180,6 +181,9 @@ public final class Profiles {
                         .map(name -> constant("fault moment", name, Moment.values()))
                         .toList(),
                 values.getOrDefault("libfaketime", ""),
+                values.getOrDefault("librdkafka_python", ""),
+                flag("latest_groups"),
+                flag("deletions"),
                 flag("compacted"),
                 flag("watch_growth"),
                 flag("short_timeouts"),

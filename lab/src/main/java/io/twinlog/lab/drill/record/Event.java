@@ -90,6 +90,28 @@ public sealed interface Event {
     /** A quarantine export gave a record of this transaction as committed. */
     record ExportedAsCommitted(long transaction) implements Event {}
 
+    /**
+     * What {@code lost} said of a failover, besides its records.
+     *
+     * @param flip its place in the timeline
+     * @param keptUntilUs the start of the loss window, or zero
+     * @param unknown why the account is incomplete; empty if it is complete
+     */
+    record Accounted(int flip, long atUs, long keptUntilUs, String unknown) implements Event {}
+
+    /** The replays have run. Unless they are whole, one said that it left records out. */
+    record Replayed(boolean whole) implements Event {}
+
+    /**
+     * The records below an offset may be deleted from {@code sentUs} on.
+     *
+     * @param index among the short-lived partitions
+     */
+    record Deletable(int index, long before, boolean answered, long sentUs) implements Event {}
+
+    /** Where the writer said that a short-lived partition starts. */
+    record Started(int index, long start, long sentUs, long doneUs) implements Event {}
+
     /** An error that an application could not have carried on from. */
     record Failed(Client client, String error, long atUs) implements Event {}
 

@@ -4,7 +4,9 @@ import static org.apache.kafka.common.utils.internals.ByteUtils.readVarlong;
 import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarlong;
 
 import io.twinlog.lab.drill.plan.Client;
+import io.twinlog.lab.drill.record.Event.Accounted;
 import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Deletable;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
@@ -14,7 +16,9 @@ import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Refreshed;
+import io.twinlog.lab.drill.record.Event.Replayed;
 import io.twinlog.lab.drill.record.Event.Sent;
+import io.twinlog.lab.drill.record.Event.Started;
 import io.twinlog.lab.drill.record.Event.Stopped;
 import io.twinlog.lab.drill.record.Event.Unanswered;
 import java.io.DataInputStream;
@@ -72,8 +76,21 @@ final class EventCodec {
             write(out, 'M', e.client().code(), e.atUs());
         } else if (event instanceof Failed e) {
             write(out, 'F', e.client().code(), e.atUs());
-            out.writeUTF(e.error().substring(0, Math.min(e.error().length(), LONGEST_ERROR)));
+            writeText(out, e.error());
+        } else if (event instanceof Accounted e) {
+            write(out, 'A', e.flip(), e.atUs(), e.keptUntilUs());
+            writeText(out, e.unknown());
+        } else if (event instanceof Replayed e) {
+            write(out, 'Y', e.whole() ? 1 : 0);
+        } else if (event instanceof Deletable e) {
+            write(out, 'E', e.index(), e.before(), e.answered() ? 1 : 0, e.sentUs());
+        } else if (event instanceof Started e) {
+            write(out, 'B', e.index(), e.start(), e.sentUs(), e.doneUs());
         }
+    }
+
+    private static void writeText(DataOutputStream out, String text) throws IOException {
+        out.writeUTF(text.substring(0, Math.min(text.length(), LONGEST_ERROR)));
     }
 
     private static void write(DataOutputStream out, char kind, long... fields) throws IOException {
@@ -129,6 +146,19 @@ final class EventCodec {
             case 'F' -> {
                 long[] f = fields(in, 2);
                 yield new Failed(client(f[0]), in.readUTF(), f[1]);
+            }
+            case 'A' -> {
+                long[] f = fields(in, 3);
+                yield new Accounted((int) f[0], f[1], f[2], in.readUTF());
+            }
+            case 'Y' -> new Replayed(readVarlong(in) == 1);
+            case 'E' -> {
+                long[] f = fields(in, 4);
+                yield new Deletable((int) f[0], f[1], f[2] == 1, f[3]);
+            }
+            case 'B' -> {
+                long[] f = fields(in, 4);
+                yield new Started((int) f[0], f[1], f[2], f[3]);
             }
             default -> throw new IOException("unknown kind of event " + kind);
         };

@@ -66,7 +66,8 @@ public record Timeline(
      *
      * @param electedUs when the writer elected uncleanly, or zero
      * @param tears by partition, what that election discarded; null if the brokers' disks were out of reach
-     * @param lostFrom by partition, the first offset that a region's loss of power took from some replica's disk
+     * @param lostFrom by partition, the first offset that a region's loss of power took from some replica's disk; at the
+     *     region's return, where the replica that Kafka elected ends
      */
     public record Fault(
             String what,

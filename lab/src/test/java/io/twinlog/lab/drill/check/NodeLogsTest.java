@@ -2,9 +2,13 @@ package io.twinlog.lab.drill.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Timeline.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,9 +54,10 @@ class NodeLogsTest {
         Path log = Files.writeString(
                 dir.resolve("node.log"),
                 "[2027-01-05 00:01:58,000] ERROR [ReplicaFetcher replicaId=1] Error for partition t-1 KafkaStorageException");
-        assertThat(new NodeLogs(List.of("fill the disk of east/101"), List.of()).unexplainedErrors(log))
+        assertThat(new NodeLogs(List.of(new Fault("fill the disk of east/101", 0, 0, 0)), List.of())
+                        .unexplainedErrors(log))
                 .isEmpty();
-        assertThat(new NodeLogs(List.of("kill east/101"), List.of()).unexplainedErrors(log))
+        assertThat(new NodeLogs(List.of(new Fault("kill east/101", 0, 0, 0)), List.of()).unexplainedErrors(log))
                 .hasSize(1);
     }
 
@@ -64,7 +69,7 @@ class NodeLogsTest {
         [2027-01-05 00:01:58,000] ERROR [ControllerApis nodeId=191] Unexpected error handling request RequestHeader(apiKey=ELECT_LEADERS)
         org.apache.kafka.common.errors.AuthorizerNotReadyException
         """;
-        NodeLogs logs = new NodeLogs(List.of("kill east/191"), List.of());
+        NodeLogs logs = new NodeLogs(List.of(new Fault("kill east/191", 0, 0, 0)), List.of());
 
         assertThat(logs.unexplainedErrors(Files.writeString(dir.resolve("a"), start + error + loaded)))
                 .isEmpty();
@@ -100,8 +105,27 @@ class NodeLogsTest {
         }
     }
 
+    @Test
+    void excusesAFencedCoordinatorOnlyInAFault(@TempDir Path dir) throws IOException {
+        Path log = Files.writeString(
+                dir.resolve("node.log"),
+                "[2027-01-05 00:01:58,000] ERROR Error processing append operation: TransactionCoordinatorFencedException");
+        long atUs = LocalDateTime.of(2027, 1, 5, 0, 1, 58)
+                        .atZone(ZoneId.systemDefault())
+                        .toEpochSecond()
+                * Clock.SECOND_US;
+        Fault recent = new Fault("pause east/101", atUs - Story.us(9), atUs - Story.us(1), 0);
+        Fault old = new Fault("pause east/101", atUs - Story.us(29), atUs - Story.us(21), 0);
+
+        assertThat(new NodeLogs(List.of(recent), List.of()).unexplainedErrors(log))
+                .isEmpty();
+        assertThat(new NodeLogs(List.of(old), List.of()).unexplainedErrors(log)).hasSize(1);
+        assertThat(new NodeLogs(List.of(), List.of()).unexplainedErrors(log)).hasSize(1);
+    }
+
     private static List<String> unexplained(Path dir, String fault, String follower, String leader) throws IOException {
-        return new NodeLogs(List.of(fault), List.of(Files.writeString(dir.resolve("leader"), leader)))
+        return new NodeLogs(
+                        List.of(new Fault(fault, 0, 0, 0)), List.of(Files.writeString(dir.resolve("leader"), leader)))
                 .unexplainedErrors(Files.writeString(dir.resolve("follower"), follower));
     }
 }

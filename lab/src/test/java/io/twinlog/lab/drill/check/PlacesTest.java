@@ -72,6 +72,8 @@ class PlacesTest {
         story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-0");
         loseCommits(65, 89);
         story.assertPasses();
+        story.faults.set(0, new Fault("pause witness for 5000 ms", us(65), us(70), 0));
+        story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-0");
     }
 
     @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Profiles;
+import io.twinlog.lab.drill.record.Event;
+import io.twinlog.lab.drill.record.Event.Started;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +32,9 @@ class ReplicaCheckTest {
     private static final String LEDGER = "drill-ledger-4-0";
     private static final long PRODUCER = 7;
 
-    private final Layout layout = new Layout(Profiles.parse("partitions = 7\ntopics = 7\ncompacted = true"));
+    private final Layout layout =
+            new Layout(Profiles.parse("partitions = 7\ntopics = 7\ncompacted = true\ndeletions = true"));
+    private final List<Event> general = new ArrayList<>();
     private final List<Path> brokers = new ArrayList<>();
 
     ReplicaCheckTest(@TempDir Path dir) throws IOException {
@@ -99,7 +103,8 @@ class ReplicaCheckTest {
     }
 
     private String broken() {
-        List<Violation> violations = ReplicaCheck.judge(layout, brokers).violations();
+        List<Violation> violations =
+                ReplicaCheck.judge(layout, brokers, general).violations();
         return violations.isEmpty() ? "" : violations.toString();
     }
 
@@ -118,6 +123,17 @@ class ReplicaCheckTest {
                         ifLastHolds(LEDGER, first)))
                 .allSatisfy(found -> assertThat(found).contains("replicas-equal", "from offset 1 on"));
         assertThat(ifLastHolds(LEDGER, second, third)).contains("replicas-equal", "from offset 0 on");
+    }
+
+    @Test
+    void catchesAReplicaThatLacksWhatTheWriterServes() throws IOException {
+        MemoryRecords last = plain(2, 0, "a", "3");
+        allHold("drill-trimmed-0", plain(0, 0, "a", "1"), plain(1, 0, "a", "2"), last);
+        general.add(new Started(0, 1, 0, 0));
+
+        assertThat(ifLastHolds("drill-trimmed-0", plain(1, 0, "a", "2"), last)).isEmpty();
+        assertThat(ifLastHolds("drill-trimmed-0", last)).contains("head-kept", "serves them from 1");
+        assertThat(ifLastHolds("drill-trimmed-0")).contains("head-kept");
     }
 
     @Test

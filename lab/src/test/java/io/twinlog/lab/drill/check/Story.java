@@ -204,9 +204,13 @@ final class Story implements Recording {
                         : event);
     }
 
+    void changeProfile(String lines) {
+        layout = new Layout(Profiles.parse(PROFILE + lines));
+    }
+
     /** Makes the scans into what watchers saw during a run that kept nothing to scan. */
     void shortenRetention() {
-        layout = new Layout(Profiles.parse(PROFILE + "retention_s = 60"));
+        changeProfile("retention_s = 60");
         events.replaceAll(event -> {
             if (event instanceof Read r) {
                 return new Read(
