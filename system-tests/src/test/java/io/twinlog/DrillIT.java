@@ -25,6 +25,7 @@ class DrillIT {
                         "switchover_write_gap_s",
                         failoverFigure,
                         "rejoin_s",
+                        "records_listed_lost",
                         "lag_ms",
                         "recovery_point_age_ms",
                         "metadata_requests_per_client");

@@ -127,13 +127,11 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             try {
                 load.finish();
                 if (workspace.operations().bothRunning()) {
-                    Stream.<Runnable>of(
-                                    operator::verify,
-                                    operator.books()::export,
-                                    () -> further.add(compareOffsets(layout, addresses)))
-                            .parallel()
-                            .forEach(Runnable::run);
-                    if (operator.replay(addresses)) {
+                    Operator.sideBySide(
+                            operator::verify,
+                            operator.books()::export,
+                            () -> further.add(compareOffsets(layout, addresses)));
+                    if (profile.replay() && operator.replay(addresses)) {
                         load.readReplayed();
                     }
                 }

@@ -16,6 +16,7 @@ import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.CommandRun;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +30,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 
 /** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
 final class Operator {
@@ -103,9 +103,11 @@ final class Operator {
 
     /** Records the quarantines, and what the last failover lost. */
     void account() {
-        Stream.<Runnable>of(books()::export, () -> books().account(flips.size() - 1, writer()))
-                .parallel()
-                .forEach(Runnable::run);
+        sideBySide(books()::export, () -> books().account(flips.size() - 1, writer()));
+    }
+
+    static void sideBySide(Runnable... tasks) {
+        Arrays.stream(tasks).parallel().forEach(Runnable::run);
     }
 
     /** Puts back what the failovers lost, if there were any. Most of it is on both clusters, and must be written once. */

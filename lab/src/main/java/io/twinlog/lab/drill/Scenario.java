@@ -88,6 +88,14 @@ final class Scenario {
             }
             default -> flip(step);
         }
+        if (step == Step.REJOIN) {
+            Operator.sideBySide(operator::account, this::settle);
+        } else {
+            settle();
+        }
+    }
+
+    private void settle() {
         load.awaitAllAtWork(CLIENTS_LIMIT);
         Faults.sleep(layout.profile().settleS() * 1_000L);
         load.probe(false);
@@ -137,7 +145,6 @@ final class Scenario {
                         rejoin.suffixes().values().stream()
                                 .mapToLong(suffix -> suffix.end() - suffix.start())
                                 .sum()));
-        operator.account();
     }
 
     private void replaceStandby(Step step) {

@@ -48,6 +48,7 @@ public record Profile(
         String librdkafkaPython,
         boolean latestGroups,
         boolean deletions,
+        boolean replay,
         boolean compacted,
         boolean watchGrowth,
         boolean shortTimeouts,

@@ -184,6 +184,7 @@ public final class Profiles {
                 values.getOrDefault("librdkafka_python", ""),
                 flag("latest_groups"),
                 flag("deletions"),
+                flag("replay"),
                 flag("compacted"),
                 flag("watch_growth"),
                 flag("short_timeouts"),

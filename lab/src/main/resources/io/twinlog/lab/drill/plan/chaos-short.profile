@@ -9,3 +9,4 @@ steps = switchover, failover-isolated, rejoin
 faults_in_flips = true
 compacted = true
 load_processes = 2
+replay = false

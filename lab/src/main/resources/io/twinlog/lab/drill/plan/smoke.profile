@@ -35,5 +35,6 @@ libfaketime =
 librdkafka_python =
 latest_groups = false
 deletions = false
+replay = true
 compacted = false
 watch_growth = false
