@@ -72,7 +72,7 @@ class LargeCutIT {
             eventually().until(() -> bytes(west.replica(wide, follower).folder(), ".log") == size);
             sandbox.kill("east");
 
-            CompletableFuture<?> failover = CompletableFuture.runAsync(() -> sandbox.run("west", "failover"));
+            CompletableFuture<JsonNode> failover = CompletableFuture.supplyAsync(() -> west.twinlog("failover"));
             eventually()
                     .pollInterval(Duration.ofMillis(5))
                     .until(() -> bytes(west.replica(wide, leader).folder(), ".log.deleted") > 0);
@@ -84,7 +84,13 @@ class LargeCutIT {
             eventually().untilAsserted(() -> assertThat(west.read(wide)).containsExactly("kept=1"));
             eventually()
                     .untilAsserted(() -> assertThat(west.quarantined(wide)).containsExactly("2-" + (written[0] + 3)));
-            failover.join();
+            assertThat(failover.join().path("generation").asInt()).isEqualTo(2);
+            // The first report may list the partition as pending, and a repeat gives the latest.
+            eventually()
+                    .untilAsserted(() -> assertThat(west.twinlog("failover").path("partitions"))
+                            .filteredOn(cut -> cut.path("topic").asText().equals("wide"))
+                            .map(cut -> cut.path("cut_offset").asLong())
+                            .containsExactly(2L));
             assertThat(west.broker(follower).output()).content().contains("Stored the held range");
             assertExported(sandbox, written[0]);
             eventually().until(() -> bytes(Path.of(west.broker(follower).logDir()), "twinlog-held") == 0);

@@ -245,6 +245,11 @@ class OperationsIT {
         sandbox.link("--topics", "last");
         begin(east, List.of(last), "kept=1").commitTransaction();
         var open = begin(east, List.of(last), "open=1");
+        var gone = east.producer(Map.of("transactional.id", "gone", "transaction.timeout.ms", 15_000));
+        gone.initTransactions();
+        gone.beginTransaction();
+        Site.send(gone, last, "gone=1");
+        gone.close(Duration.ZERO);
         west.twinlog("failover", "--depose-live-writer");
         west.twinlog("link", "delete");
 
@@ -252,7 +257,7 @@ class OperationsIT {
 
         open.abortTransaction();
         east.write(last, List.of("own=1"));
-        assertThat(east.read(last)).containsExactly("kept=1", "own=1");
+        eventually().untilAsserted(() -> assertThat(east.read(last)).containsExactly("kept=1", "own=1"));
     }
 
     /** With one of three brokers left, the quarantine takes nothing, and so nothing may be truncated. */

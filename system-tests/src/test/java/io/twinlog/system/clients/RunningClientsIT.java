@@ -42,6 +42,8 @@ class RunningClientsIT {
     private long lineCutMs;
     private long killedMs;
     private long failbackMs;
+    private Map<TopicPartition, Long> storedBeforeSwitchover;
+    private Map<TopicPartition, Long> storedBeforeFailback;
     private final Set<Client> committing = new HashSet<>();
     private final Map<String, List<Stored>> logs = new HashMap<>();
 
@@ -51,6 +53,7 @@ class RunningClientsIT {
         fleet = new Fleet(sandbox, client -> List.of());
         fleet.awaitWork();
         sandbox.awaitPromotable(WEST);
+        storedBeforeSwitchover = storedOffsets(sandbox.east().direct());
         sandbox.twinlog(WEST, "switchover");
         fleet.awaitWork();
 
@@ -68,6 +71,7 @@ class RunningClientsIT {
         noteStoredCommits();
         sandbox.start(WEST);
         sandbox.twinlog(WEST, "rejoin");
+        storedBeforeFailback = storedOffsets(sandbox.east().direct());
         failbackMs = System.currentTimeMillis();
         sandbox.twinlog(WEST, "switchover");
         fleet.awaitWork();
@@ -98,15 +102,38 @@ class RunningClientsIT {
                 .map(Line::stored)
                 .collect(Collectors.toMap(
                         read -> new TopicPartition(read.topic(), read.partition()), Stored::offset, Math::min));
-        var stored = admin.listConsumerGroupOffsets(application.client.application())
+        Map<TopicPartition, Long> stored = storedOffsets(admin, application);
+        return !firstRead.isEmpty()
+                && firstRead.entrySet().stream()
+                        .allMatch(read -> stored.getOrDefault(read.getKey(), -1L) > read.getValue());
+    }
+
+    /** Waits until every group has committed in all its partitions. Each has topics of its own. */
+    private Map<TopicPartition, Long> storedOffsets(String cluster) {
+        Map<TopicPartition, Long> stored = new HashMap<>();
+        try (Admin admin = Admin.create(sandbox.clientSettings(cluster))) {
+            Await.until(
+                    Duration.ofSeconds(60),
+                    () -> {
+                        fleet.applications.values().forEach(each -> stored.putAll(storedOffsets(admin, each)));
+                        return stored.size() == 2 * JavaApplication.PARTITIONS * fleet.applications.size();
+                    },
+                    () -> "there are commits only for " + stored.keySet());
+        }
+        return stored;
+    }
+
+    private static Map<TopicPartition, Long> storedOffsets(Admin admin, Application application) {
+        return admin
+                .listConsumerGroupOffsets(application.client.application())
                 .partitionsToOffsetAndMetadata()
                 .toCompletionStage()
                 .toCompletableFuture()
-                .join();
-        return !firstRead.isEmpty()
-                && firstRead.entrySet().stream()
-                        .allMatch(read -> stored.containsKey(read.getKey())
-                                && stored.get(read.getKey()).offset() > read.getValue());
+                .join()
+                .entrySet()
+                .stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> each.getValue().offset()));
     }
 
     @ParameterizedTest
@@ -205,9 +232,26 @@ class RunningClientsIT {
         Await.until(Duration.ofSeconds(30), () -> unread.get().isEmpty(), () -> "never read: " + unread.get());
 
         Set<Stored> seen = new HashSet<>();
-        assertThat(application.lines("read"))
-                .filteredOn(line -> !seen.add(line.stored()) && client.followsItsCoordinator())
-                .allMatch(line -> line.timeMs() > lineCutMs && line.timeMs() < failbackMs);
+        List<Line> repeats = application.lines("read").stream()
+                .filter(line -> !seen.add(line.stored()))
+                .toList();
+        checkRepeats(
+                client,
+                repeats.stream().filter(line -> line.timeMs() <= lineCutMs).toList(),
+                storedBeforeSwitchover);
+        checkRepeats(
+                client,
+                repeats.stream().filter(line -> line.timeMs() >= failbackMs).toList(),
+                storedBeforeFailback);
+    }
+
+    /** A library that joins anew when its coordinator moves goes back no further than its last commit. */
+    private static void checkRepeats(Client client, List<Line> repeats, Map<TopicPartition, Long> stored) {
+        if (client.followsItsCoordinator()) {
+            assertThat(repeats).isEmpty();
+        }
+        assertThat(repeats.stream().map(Line::stored))
+                .allMatch(read -> read.offset() >= stored.get(new TopicPartition(read.topic(), read.partition())));
     }
 
     private Application application(Client client) {
