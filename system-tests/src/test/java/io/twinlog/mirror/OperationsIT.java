@@ -210,7 +210,9 @@ class OperationsIT {
     @Test
     @Order(7)
     void deletingTheLinkLeavesNoTransactionOpenOrTornOnTheStandby() {
-        List<TopicPartition> ledger = create(east, "ledger", 3);
+        List<TopicPartition> ledger = new ArrayList<>(create(east, "ledger", 3));
+        // After 9 s the isolated broker hands its partitions over, and the commit would cross. This one it must keep.
+        ledger.add(east.create("ledger-alone", Map.of(), 102));
         begin(east, ledger, "whole=1").commitTransaction();
         assertBothHold(ledger, List.of("whole=1"));
         var half = begin(east, ledger, "half=1");
@@ -218,7 +220,7 @@ class OperationsIT {
         awaitMirrored(ledger);
         assertThat(ledger.stream()
                         .map(partition -> west.describe(partition).leader().id()))
-                .containsExactlyInAnyOrder(202, 203, 204);
+                .containsExactlyInAnyOrder(202, 203, 203, 204);
         sandbox.isolate("west/203");
         half.commitTransaction();
         // The commit's marker reaches the partitions that the other brokers lead.
