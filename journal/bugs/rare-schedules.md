@@ -15,7 +15,7 @@ Found by: a model testing logs in the log simulation
 | 302875 | A cleaning's reach counts commit markers too. `LostAbortTest` stages it |
 | 337620 | The cut's epoch bounds what an old writer shares. `SourceLogTest` has the case |
 | 313655 | An empty leader that goes back leaves a note, and an absent replica has that of seed 1938 too. It has no test of its own |
-| 359513 | The recovery point keeps such a replica closed. `opened-whole` is no longer waived after the standby's own election, and no seed has broken it. It was not staged |
+| 359513 | The recovery point keeps a half-copied replica closed, but only once its mark has moved. Seeds 1001600 and 1004993 showed that when `opened-whole` was no longer waived. A refill now lasts until then if a replica is absent |
 | 449868 | A restored writer took equal epochs for equal records, and let producers go on. Its doubt now lasts until the standby has stored the acceptance |
 | 314053 | [Left open](torn-by-an-election.md), as Kafka's |
 | 1938 | A standby's leader died with a tail that its followers lacked, and the writer lost those records. That replica's unclean election at a failover brought them back |
@@ -25,7 +25,7 @@ restarts never apply one. A later note replaces it, so a broker that stays down 
 
 ## Test
 
-`LogSimulationTest` takes the fixes for 1938 and 449868 out, and fails without them.
+`LogSimulationTest` takes the fixes for 1938, 359513 and 449868 out, and fails without them.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.store.Json;
 import java.io.UncheckedIOException;
@@ -227,6 +228,7 @@ public final class Refills {
                 stored(link, leader)
                         .filter(refill -> Math.min(leader.log().highWatermark(), kept(link, leader, refill))
                                 >= Math.min(refill.wholeAt(), copy.sourceEnd()))
+                        .filter(refill -> !guardsAbsentReplica(link, copy, refill))
                         .ifPresent(refill -> ended.put(key(leader.id()), ""));
             }
         }
@@ -238,6 +240,17 @@ public final class Refills {
         }
         Attachments.store(broker, link, ended);
         replaced.tidy();
+    }
+
+    /** One that left half-way lacks keys. Until the recovery point would find it short, only the refill keeps it closed. */
+    private boolean guardsAbsentReplica(Link link, Copy copy, Refill refill) {
+        if (refill.gapless()
+                || copy.shadow != null
+                || copy.leader.absentFollowers().isEmpty()) {
+            return false;
+        }
+        Position mark = broker.service(Mirror.class).marks.mark(link, copy.leader);
+        return mark == null || mark.offset() < Math.min(refill.wholeAt(), copy.sourceEnd());
     }
 
     /** A partition that waits for its cut still counts. */

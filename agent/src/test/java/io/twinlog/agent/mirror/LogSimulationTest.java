@@ -44,7 +44,9 @@ class LogSimulationTest {
             SimWeakening.NOTE_SHORTENS_AN_EMPTY_LOG,
             3L,
             SimWeakening.UNSEEN_TAIL_GETS_NO_NOTE,
-            1938L);
+            1938L,
+            SimWeakening.REFILL_ENDS_BEFORE_THE_POINT_MOVES,
+            1001600L);
 
     private record Failure(long seed, String story) {}
 

@@ -89,6 +89,8 @@ final class SimPromises {
         }
         boolean rejoins = standby.cluster.link().phase() == Phase.REJOINING;
         dropped.removeAll(ledger.history(writer.log()));
+        // A history begins where the log was last empty, and a crash can bring back what was deleted before that.
+        dropped.removeAll(ledger.read(writer.log()));
         dropped.removeIf(entry -> entry.base < writer.log().logStartOffset()
                 && !notInBackup.contains(entry)
                 && !(rejoins && suffixes.contains(entry)));

@@ -51,6 +51,7 @@ enum SimWeakening {
     // These two take out no fix, but the waiver for keys that an unclean election tears.
     TORN_KEYS_COUNT("SimPromises.excuse"),
     TORN_KEYS_COUNT_WITHOUT_HOOKS("SimPromises.excuse", MirroringHooks.ALL),
+    REFILL_ENDS_BEFORE_THE_POINT_MOVES("Refills.guardsAbsentReplica"),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */
