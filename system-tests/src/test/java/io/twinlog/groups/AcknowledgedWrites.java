@@ -86,10 +86,7 @@ final class AcknowledgedWrites {
         for (int i = 0; ; i++) {
             String key = "t" + round + "-" + i;
             transactional.beginTransaction();
-            // Kafka's sender can let a commit overtake a record that was added at the same moment.
-            transactional
-                    .send(new ProducerRecord<>("ledger", i % PARTITIONS, key, ""))
-                    .get();
+            transactional.send(new ProducerRecord<>("ledger", i % PARTITIONS, key, ""));
             long sentMs = System.currentTimeMillis();
             transactional.commitTransaction();
             writes.add(new Write(key, sentMs, System.currentTimeMillis(), Long.MAX_VALUE));

@@ -184,7 +184,9 @@ class ReconciliationIT {
     @Test
     @Order(3)
     void eitherClusterGivesTheSameAccount() {
-        JsonNode lost = sandbox.run(WEST, "lost").json();
+        CommandRun incomplete = sandbox.run(WEST, "lost");
+        JsonNode lost = incomplete.json();
+        assertThat(incomplete.exitCode()).isOne();
         assertThat(lost.path("complete").asBoolean()).isFalse();
         assertThat(lost.path("unknown")).singleElement().asString().contains("such as unsynced-0");
         assertThat(sandbox.run(EAST, "lost").json()).isEqualTo(lost);
