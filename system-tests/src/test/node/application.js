@@ -4,7 +4,7 @@ const { Kafka, logLevel } = require('kafkajs')
 
 const PARTITIONS = [0, 1, 2, 3, 4, 5]
 const PAUSE_MS = 20
-const [name, bootstrap] = process.argv.slice(2)
+const [name, bootstrap, together] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: bootstrap.split('=')[1].split(','), logLevel: logLevel.NOTHING })
 
 /** @param {unknown[]} words */
@@ -13,25 +13,25 @@ function say (...words) {
 }
 
 /**
- * One partition at a time: if one broker fails a send, the library sends the other brokers' parts again under new numbers.
+ * Give it one partition at a time: if one broker fails a send, the library sends the other brokers' parts again under new numbers.
  *
  * @param {Pick<import('kafkajs').Producer, 'send'>} sender
  * @param {string} topic
- * @param {number} partition
+ * @param {number[]} partitions
  * @param {number} number
  */
-async function send (sender, topic, partition, number) {
-  const [at] = await sender.send({ topic, messages: [{ partition, value: String(number) }] })
-  return at
+function send (sender, topic, partitions, number) {
+  return sender.send({ topic, messages: partitions.map(partition => ({ partition, value: String(number) })) })
 }
 
 async function produce () {
   const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1 })
   await producer.connect()
   for (let number = 0; ; number++) {
-    for (const partition of PARTITIONS) {
-      const at = await send(producer, `${name}-events`, partition, number)
-      say('sent', at.topicName, at.partition, at.baseOffset, number)
+    for (const partitions of together ? [PARTITIONS] : PARTITIONS.map(partition => [partition])) {
+      for (const at of await send(producer, `${name}-events`, partitions, number)) {
+        say('sent', at.topicName, at.partition, at.baseOffset, number)
+      }
     }
     await sleep(PAUSE_MS)
   }
@@ -59,7 +59,7 @@ async function beginOnNewProducer () {
 async function fill (transaction, number) {
   try {
     for (const partition of PARTITIONS) {
-      await send(transaction, `${name}-transfers`, partition, number)
+      await send(transaction, `${name}-transfers`, [partition], number)
     }
     await sleep(PAUSE_MS)
   } catch (failure) {
