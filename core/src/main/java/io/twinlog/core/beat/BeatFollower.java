@@ -117,7 +117,7 @@ public final class BeatFollower {
         this.around = around;
         source = new Source(link.name(), link.spec().id(), link.generation());
         startNanos = standby.loop().nanos();
-        causes = new Causes(partition -> standby.stored().mark(partition) != null);
+        causes = new Causes(link.generation(), partition -> standby.stored().mark(partition) != null);
     }
 
     /** Asks for beats until {@link Standby#link()} is null. */

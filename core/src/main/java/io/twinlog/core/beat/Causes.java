@@ -1,5 +1,6 @@
 package io.twinlog.core.beat;
 
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.Layout;
@@ -18,7 +19,7 @@ import java.util.function.Predicate;
  * is asked for afterwards. So the one is safe once a failover would keep the other, and no clocks are compared.
  */
 final class Causes {
-    /** A partition that is not in the recovery point holds things up for this long. A new one joins well within it. */
+    /** Any partition holds things up for this long. The standby has a copy of a new one well within it. */
     static final Duration JOINING = Duration.ofSeconds(10);
 
     final Tracks tracks = new Tracks();
@@ -27,7 +28,10 @@ final class Causes {
 
     private final Predicate<PartitionId> isProtected;
 
-    Causes(Predicate<PartitionId> isProtected) {
+    private final int firstEpoch;
+
+    Causes(int generation, Predicate<PartitionId> isProtected) {
+        firstEpoch = EpochBands.firstEpoch(generation);
         this.isProtected = isProtected;
     }
 
@@ -74,7 +78,14 @@ final class Causes {
     }
 
     boolean holdsUp(PartitionId partition, Track track) {
-        return isProtected.test(partition) || tracks.latestNanos() - track.firstSeenNanos() < JOINING.toNanos();
+        return isProtected.test(partition)
+                || isPastOlderRecords(track.copy())
+                || tracks.latestNanos() - track.firstSeenNanos() < JOINING.toNanos();
+    }
+
+    /** Only the first copy of what a topic held before it joined the link may be passed over. */
+    private boolean isPastOlderRecords(Extent copy) {
+        return copy.isKnown() && (copy.arrived() <= copy.start() || copy.leaderEpoch() >= firstEpoch);
     }
 
     /** Whether nothing is on its way or waiting. */

@@ -2,6 +2,7 @@ package io.twinlog.core.beat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.Mark;
@@ -25,7 +26,7 @@ class CausesTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
 
     private final Set<PartitionId> unprotected = new HashSet<>();
-    private final Causes causes = new Causes(partition -> !unprotected.contains(partition));
+    private final Causes causes = new Causes(1, partition -> !unprotected.contains(partition));
 
     @Test
     void nothingIsKeptOrSafeWithoutAllThatWasAcknowledgedBeforeIt() {
@@ -57,6 +58,20 @@ class CausesTest {
         assertThat(track.hasShrunk()).isTrue();
         causes.copied(RESULTS, at(0, 11, 1), 0);
         assertThat(track.hasShrunk()).isFalse();
+    }
+
+    @Test
+    void anUnprotectedPartitionHoldsThingsUpOnceItsCopyIsPastWhatPrecededTheLink() {
+        int linked = EpochBands.firstEpoch(1);
+        unprotected.add(RESULTS);
+        beat(1, INPUT, at(0, 0, -1));
+        beat(2, RESULTS, at(0, 10, linked));
+        causes.copied(RESULTS, at(0, 3, 1), 0);
+        beat(20, RESULTS, at(0, 11, linked));
+        assertThat(causes.protectedUntil(NO_COMMITS)).isEqualTo(20 * SECOND);
+
+        causes.copied(RESULTS, at(0, 4, linked), 0);
+        assertThat(causes.protectedUntil(NO_COMMITS)).isEqualTo(SECOND);
     }
 
     @Test
@@ -111,7 +126,7 @@ class CausesTest {
 
         private final int seed;
         private final Random random;
-        private final Causes causes = new Causes(partition -> true);
+        private final Causes causes = new Causes(1, partition -> true);
         private final Received received = new Received();
         private final List<Sent> brokers = List.of(new Sent(0), new Sent(1_000_000));
         private final List<Write> writes = new ArrayList<>();
