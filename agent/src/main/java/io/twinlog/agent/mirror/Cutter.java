@@ -101,7 +101,7 @@ final class Cutter {
         if (call.dryRun()) {
             Map<String, String> unfit = call.rehearsal() ? rehearsal.unfit(link) : Map.of();
             Steps.Cut foreseen = foresee(link, leaders);
-            return new Steps.Cut(foreseen.positions(), foreseen.aborted(), foreseen.suffixes(), unfit);
+            return new Steps.Cut(foreseen.positions(), foreseen.aborted(), foreseen.suffixes(), unfit, Positions.NONE);
         }
         if (link.phase().mirrors() && !link.state().releasing()) {
             throw new Refusal("Link " + link.name() + " is still mirroring; only a flip may cut it.");
@@ -289,6 +289,7 @@ final class Cutter {
         Map<PartitionId, Position> positions = new HashMap<>();
         List<AbortedTransaction> aborted = new ArrayList<>();
         List<Suffix> suffixes = new ArrayList<>();
+        Map<PartitionId, Position> starts = new HashMap<>();
         // An earlier leader may have made the cut, and only the quarantine then knows what it dropped.
         List<Suffix> earlier = repeated && !durable.isEmpty() ? savedByCuts(link) : List.of();
         for (Leader leader : durable) {
@@ -296,6 +297,9 @@ final class Cutter {
             Lineage lineage = Logs.lineage(log);
             long cut = lineage.startOfBand(link.state().localBand());
             positions.put(leader.id(), lineage.position(cut));
+            if (lineage.start() > 0) {
+                starts.put(leader.id(), new Position(Math.min(lineage.start(), cut), -1));
+            }
             Objects.requireNonNull(cuts.get(leader))
                     .join()
                     .or(() -> earlier.stream()
@@ -311,8 +315,7 @@ final class Cutter {
                                 leader.aborted(producer, producerEpochs.getOrDefault(producer, -1), first)));
             }
         }
-
-        return new Steps.Cut(new Positions(positions), aborted, suffixes);
+        return new Steps.Cut(new Positions(positions), aborted, suffixes, Map.of(), new Positions(starts));
     }
 
     private Steps.Cut foresee(Link link, List<Leader> leaders) {

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +38,13 @@ final class Findings {
     @Nullable
     List<Suffix> gaps;
 
+    /** Of the logs that do not start at 0. */
+    final Map<PartitionId, Position> starts = new HashMap<>();
+
     private @Nullable Long keptUntilMs;
     private @Nullable Long leaseEndedMs;
 
-    /** Never fails: a failover does not wait for the history. */
+    /** Never fails: a failover waits only briefly for the history. */
     CompletableFuture<Done> readGaps(Site site, Link link) {
         return site.call(Address.DRIVER, new Steps.ListGaps(link.at()), Site.QUICK)
                 .handle((read, failure) -> {
@@ -71,6 +76,7 @@ final class Findings {
 
     void add(Steps.Cut cut) {
         cuts.putAll(cut.positions().byPartition());
+        starts.putAll(cut.starts().byPartition());
         suffixes.addAll(cut.suffixes());
         aborted.addAll(cut.aborted());
     }
@@ -85,6 +91,17 @@ final class Findings {
             keptUntilMs = window.fromMs();
             leaseEndedMs = window.untilMs();
         }
+    }
+
+    /** Below any other start, a group was out of range on the writer too. */
+    void keepStartsAfterGaps(List<LocalCluster.Topic> topics) {
+        Map<String, UUID> ids =
+                topics.stream().collect(Collectors.toMap(LocalCluster.Topic::name, LocalCluster.Topic::id));
+        starts.keySet()
+                .retainAll(Objects.requireNonNullElse(gaps, List.<Suffix>of()).stream()
+                        .filter(gap -> ids.containsKey(gap.topic()))
+                        .map(gap -> new PartitionId(Objects.requireNonNull(ids.get(gap.topic())), gap.partition()))
+                        .collect(Collectors.toSet()));
     }
 
     Set<PartitionId> uncut(Set<PartitionId> partitions) {
@@ -103,6 +120,7 @@ final class Findings {
                 uncut(partitions),
                 aborted.stream().map(AbortedTransaction::producerId).collect(Collectors.toSet()),
                 keepsTransactions,
-                takenBack);
+                takenBack,
+                new Positions(new HashMap<>(starts)));
     }
 }

@@ -61,8 +61,8 @@ final class Promotion {
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
+        CompletableFuture<Done> gaps = failover ? found.readGaps(job.site, link) : completedFuture(Done.DONE);
         if (failover) {
-            found.readGaps(job.site, link);
             found.readKeptUntil(job.site, link);
         }
         // During the lease wait, patience costs nothing.
@@ -71,6 +71,8 @@ final class Promotion {
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
         Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
+                .thenCompose(cut -> found.starts.isEmpty() ? completedFuture(Done.DONE) : gaps)
+                .thenRun(() -> found.keepStartsAfterGaps(job.site.cluster.topics(link.name())))
                 .thenApply(cut -> found.toCuts(
                         generation,
                         failover && !order.resumes(),
@@ -110,6 +112,7 @@ final class Promotion {
      */
     CompletableFuture<Link> finish(Cuts earlier, FlipReport report) {
         found.cuts.putAll(earlier.positions().byPartition());
+        found.starts.putAll(earlier.startsAfterGaps().byPartition());
         found.add(report);
         Order order = new Order(
                 job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
@@ -168,6 +171,7 @@ final class Promotion {
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
         return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
+            found.keepStartsAfterGaps(job.site.cluster.topics(link.name()));
             Cuts cuts = found.toCuts(
                     earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), earlier.takenBack(), pending);
             if (cuts.pending().equals(earlier.pending())) {

@@ -12,6 +12,7 @@ import java.util.Set;
  * @param abortedProducers the producer IDs whose transactions the cuts have aborted
  * @param keepsTransactions whether the transactions that were open at the cut go on; otherwise the cut aborted them
  * @param takenBack as {@link Order#takesBack}, for a coordinator that settles after the opening
+ * @param startsAfterGaps where the logs start that passed a gap. Their groups' offsets may have stayed below it
  */
 public record Cuts(
         int generation,
@@ -20,11 +21,13 @@ public record Cuts(
         Set<PartitionId> pending,
         Set<Long> abortedProducers,
         boolean keepsTransactions,
-        boolean takenBack) {
+        boolean takenBack,
+        Positions startsAfterGaps) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
 
     public Cuts {
+        startsAfterGaps = Objects.requireNonNullElse(startsAfterGaps, Positions.NONE);
         abortedProducers = Objects.requireNonNullElse(abortedProducers, Set.of());
     }
 
@@ -35,7 +38,7 @@ public record Cuts(
             Set<PartitionId> pending,
             Set<Long> abortedProducers,
             boolean keepsTransactions) {
-        this(generation, lossy, positions, pending, abortedProducers, keepsTransactions, false);
+        this(generation, lossy, positions, pending, abortedProducers, keepsTransactions, false, Positions.NONE);
     }
 
     public Cuts(int generation, boolean lossy, Positions positions, Set<PartitionId> pending) {
