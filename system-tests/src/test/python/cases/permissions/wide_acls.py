@@ -4,7 +4,7 @@ lapses, and what the other cluster does opens only linked topics."""
 import time
 
 from lib import Java, attempt, main, need, pair, until, write
-from rights import PASSWORD, direct, linked, reads, topic, unset
+from rights import PASSWORD, alter, linked, reads, topic, unset
 from secured import Keys
 
 WRONG = []
@@ -23,12 +23,6 @@ def expect(keys, what, cluster, user, opened=(), closed=()):
     got = {name: reads(keys, cluster, user, name) is not None for name in (*opened, *closed)}
     if got != {name: name in opened for name in got}:
         WRONG.append(f"{what}: {user} on {cluster} reads {got}")
-
-
-def alter(p, keys, writer, *change):
-    p.command("link alter", direct(keys, writer), *change, "--drop-in-use", *keys.operator)
-    time.sleep(3)
-    until(lambda: keys.problems("west" if writer == "east" else "east", "eu")[0] == 0, "the standby is ready", 90)
 
 
 def before_the_link(keys):
@@ -68,7 +62,7 @@ def after_a_flip(p, keys):
     until(lambda: keys.problems("east", "eu")[0] == 0, "east is the standby", 90)
     # What is left of its denial must not cost it a producer ID.
     write(p.west, "eu.pay", ["idempotent"], **keys.login("writer", PASSWORD))
-    alter(p, keys, "west", "--exclude-topics", "eu\\.left")
+    alter(keys, "west", "--exclude-topics", "eu\\.left")
     expect(keys, "a grant, after its topic left", "west", "shop", ["eu.left"])
     for cluster in ("east", "west"):
         expect(keys, "a denial, after its topic left", cluster, "intern", closed=["eu.left", "eu.pay"])

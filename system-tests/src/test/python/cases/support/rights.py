@@ -78,6 +78,12 @@ def linked(keys, name="eu", writer="east", standby="west", *more):
     until(lambda: keys.problems(standby, name)[0] == 0, "the standby is ready", 90)
 
 
+def alter(keys, writer, *change):
+    keys.p.command("link alter", direct(keys, writer), *change, "--drop-in-use", *keys.operator)
+    time.sleep(3)
+    until(lambda: keys.problems("west" if writer == "east" else "east", "eu")[0] == 0, "the standby is ready", 90)
+
+
 def crossed(keys, user):
     until(lambda: keys.grants("east", user) == keys.grants("west", user), f"the ACLs of {user} cross")
     time.sleep(1.5)

@@ -3,6 +3,7 @@ package io.twinlog.agent.controller;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.permissions.Departures;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Reach;
@@ -10,6 +11,8 @@ import io.twinlog.core.store.Json;
 import io.twinlog.core.store.StateCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.controller.TwinlogPermissions;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,15 @@ final class NarrowedAcls {
         return new Reach(log.links().stream().map(Link::spec).toList(), departures());
     }
 
+    /** The former settings of the links that this cluster wrote then, and still has. */
+    List<LinkSpec> formerlyWritten() {
+        Set<UUID> ids = log.links().stream().map(link -> link.spec().id()).collect(Collectors.toSet());
+        return departures().all().stream()
+                .filter(left -> left.keepsGrants() && ids.contains(left.link().id()))
+                .map(Departures.Departure::link)
+                .toList();
+    }
+
     /** @param next null if the link is deleted */
     void linkChanged(Link current, @Nullable Link next, Batch batch) {
         if (!Departures.follow(current, next)) {
@@ -40,7 +52,7 @@ final class NarrowedAcls {
         }
         List<Permission> narrowed = narrowed();
         Departures departures = departures();
-        if (inForce() && !narrowed.isEmpty()) {
+        if (inForce() && (next != null || !narrowed.isEmpty())) {
             departures = departures.and(
                     current.spec(), next == null || current.state().inOffice());
             store(departures, batch);

@@ -2,6 +2,7 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.sync.AccessEntry;
@@ -85,15 +86,16 @@ final class PermissionGuard {
         Function<Permission, List<Link>> covering = change -> links.stream()
                 .filter(link -> new AccessScope(link.spec(), links, staying).covers(change.entry()))
                 .toList();
+        List<LinkSpec> former = narrowed.formerlyWritten();
         long now = System.currentTimeMillis();
         List<ApiMessageAndVersion> stamped = new ArrayList<>(revocations(command, now));
         for (Permission change : unrecorded(command, covering)) {
-            stamped.addAll(admit(change, covering.apply(change), now));
+            stamped.addAll(admit(change, covering.apply(change), former, now));
         }
         for (ApiMessageAndVersion record : records) {
             Permission change = changeIn(record);
             if (change != null) {
-                stamped.addAll(admit(change, covering.apply(change), now));
+                stamped.addAll(admit(change, covering.apply(change), former, now));
             }
             stamped.add(record);
         }
@@ -153,10 +155,16 @@ final class PermissionGuard {
         return PermissionNotes.stamp(kafka, change.entry().fingerprint());
     }
 
+    /** The other cluster still has the copy from then, which would undo the revocation if the name returned. */
+    private static boolean revokesWhatCrossed(Permission change, List<LinkSpec> former) {
+        return change.restricts()
+                && former.stream().anyMatch(link -> new AccessScope(link, Set.of()).covers(change.entry()));
+    }
+
     /** Its note. One that has left the links keeps a true one, in case it returns. */
-    private List<ApiMessageAndVersion> admit(Permission change, List<Link> covering, long now) {
+    private List<ApiMessageAndVersion> admit(Permission change, List<Link> covering, List<LinkSpec> former, long now) {
         Stamp before = stampOf(change);
-        if (covering.isEmpty() && before.equals(Stamp.NONE)) {
+        if (covering.isEmpty() && before.equals(Stamp.NONE) && !revokesWhatCrossed(change, former)) {
             return List.of();
         }
         // What is left of a lifted denial is this cluster's alone.

@@ -95,7 +95,7 @@ final class Offers {
         local.permissions().forEach((fingerprint, permission) -> {
             if (!scope.covering(permission.entry()).isEmpty()) {
                 covered.put(fingerprint, call.inTheClear() ? permission.withoutSecret() : permission);
-            } else if (!named.covering(permission.entry()).isEmpty()) {
+            } else if (!named.concerned(permission.entry()).isEmpty()) {
                 // It stays, but the standby must say so if it has none.
                 covered.put(fingerprint, permission.withoutSecret());
             }

@@ -64,8 +64,9 @@ public final class AccessProblems {
                             "The standby lacks "
                                     + names(onlyOnWriter.stream()
                                             .map(Permission::entry)
-                                            .toList()) + ". Nothing crosses of a principal that has All on a cluster.",
-                            "Give it narrower rights on the cluster, make these on the standby too, or exclude it from the link."));
+                                            .toList())
+                                    + ". Nothing crosses of a principal that has All on a cluster, and no grant to User:* unless the link selects it.",
+                            "Make these on the standby too, narrow them on the writer, or exclude their principal from the link (User:\\* for everyone)."));
         }
         return found;
     }

@@ -73,7 +73,7 @@ public final class MergePlan {
 
     /**
      * The writer's users and grants that this cluster lacks, and that do not cross only because their principal has All on
-     * a cluster.
+     * a cluster, or is everyone.
      *
      * @param nodes those of the staying principals that are super users, or have ClusterAction by name
      */
@@ -87,14 +87,22 @@ public final class MergePlan {
                 .filter(theirs ->
                         theirs.exists() && theirs.with(null, Stamp.NONE).restricts())
                 .filter(theirs -> covering(theirs.entry()).isEmpty()
-                        && wider.mirrored(theirs).contains(true))
+                        && wider.concerned(theirs.entry()).stream().anyMatch(this::mirrors))
                 .toList();
     }
 
     /** For each link that covers it, whether this cluster takes it from the other. */
     private List<Boolean> mirrored(Permission permission) {
-        return covering(permission.entry()).stream()
-                .map(link -> link.phase().mirrors() && peerWrites.contains(link.name()))
+        return covering(permission.entry()).stream().map(this::mirrors).toList();
+    }
+
+    private boolean mirrors(Link link) {
+        return link.phase().mirrors() && peerWrites.contains(link.name());
+    }
+
+    public List<Link> concerned(AccessEntry entry) {
+        return links.stream()
+                .filter(link -> new AccessScope(link.spec(), staying).concerns(entry))
                 .toList();
     }
 

@@ -20,6 +20,7 @@ import java.util.regex.PatternSyntaxException;
  */
 public record AccessScope(LinkSpec link, List<Link> links, Set<String> superUsers) {
     private static final String USER = "User:";
+    private static final String EVERYONE = USER + "*";
     private static final Pattern OPEN_ENDED = Pattern.compile("([\\w-]|\\\\?\\.)*\\.\\*");
 
     public boolean covers(AccessEntry entry) {
@@ -38,33 +39,48 @@ public record AccessScope(LinkSpec link, List<Link> links, Set<String> superUser
         };
     }
 
-    /** A denial crosses whoever it names, since a grant to everyone may. Rights over the cluster itself stay. */
+    /** Also a grant to everyone where the link selects only some: those may live on it, though it must not cross. */
+    public boolean concerns(AccessEntry entry) {
+        return covers(entry)
+                || (entry.kind() == AccessEntry.Kind.ACL
+                        && entry.key().get(0).equals(EVERYONE)
+                        && !names(link.principals().exclude(), EVERYONE)
+                        && coversResource(entry));
+    }
+
+    /** A denial crosses whoever it names, since a grant to everyone may. */
     private boolean coversAcl(AccessEntry acl) {
         String principal = acl.key().get(0);
+        return (acl.denies() ? !superUsers.contains(principal) : coversPrincipal(principal)) && coversResource(acl);
+    }
+
+    /** Rights over the cluster itself stay. */
+    private boolean coversResource(AccessEntry acl) {
         String name = acl.key().get(5);
         String prefix = acl.prefix();
-        return (acl.denies() ? !superUsers.contains(principal) : coversPrincipal(principal))
-                && switch (acl.key().get(3)) {
-                    case "TOPIC" ->
-                        prefix == null
-                                ? link.coversTopic(name)
-                                : !Internal.isTwinlogs(prefix) && reaches(link.topics(), prefix);
-                    case "GROUP" -> prefix == null ? Links.hasGroup(links, link, name) : reaches(link.groups(), prefix);
-                    case "TRANSACTIONAL_ID" -> true;
-                    case "CLUSTER" -> acl.key().get(2).equals("IDEMPOTENT_WRITE");
-                    default -> false;
-                };
+        return switch (acl.key().get(3)) {
+            case "TOPIC" ->
+                prefix == null
+                        ? link.coversTopic(name)
+                        : !Internal.isTwinlogs(prefix) && reaches(link.topics(), prefix);
+            case "GROUP" -> prefix == null ? Links.hasGroup(links, link, name) : reaches(link.groups(), prefix);
+            case "TRANSACTIONAL_ID" -> true;
+            case "CLUSTER" -> acl.key().get(2).equals("IDEMPOTENT_WRITE");
+            default -> false;
+        };
+    }
+
+    public boolean coversPrincipal(String principal) {
+        return !superUsers.contains(principal)
+                && names(link.principals().include(), principal)
+                && !names(link.principals().exclude(), principal);
     }
 
     /** A pattern may name a user with or without its type. */
-    public boolean coversPrincipal(String principal) {
-        String name = principal.startsWith(USER) ? principal.substring(USER.length()) : principal;
-        NameFilter included = new NameFilter(link.principals().include(), List.of());
-        NameFilter excluded = new NameFilter(link.principals().exclude(), List.of());
-        return !superUsers.contains(principal)
-                && (included.matches(principal) || included.matches(name))
-                && !excluded.matches(principal)
-                && !excluded.matches(name);
+    private static boolean names(List<String> patterns, String principal) {
+        NameFilter filter = new NameFilter(patterns, List.of());
+        return filter.matches(principal)
+                || (principal.startsWith(USER) && filter.matches(principal.substring(USER.length())));
     }
 
     public boolean coversUser(String user) {
