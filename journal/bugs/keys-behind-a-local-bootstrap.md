@@ -1,25 +1,25 @@
-# SCRAM keys can cross in the clear behind a loopback bootstrap address
+# SCRAM keys crossed in the clear behind a loopback bootstrap address
 
 IDs: none; a lead on permissions
-State: open
+State: fixed
 Found by: a model testing permissions, from leads in the code
 
 ## How it showed
 
-By reading only. The line has no TLS, the link names the other cluster by a loopback address, such as a local proxy's, and its brokers advertise addresses elsewhere.
+The line had no TLS, the link named the writer by a loopback address, as of a local proxy, and its broker advertised another. A new user's keys crossed.
 
 ## Cause
 
-`NodeSettings.inTheClear` judges the link's addresses, and not those that the brokers then advertise.
+Only the link's own addresses were judged, although calls also go to those that the brokers advertise.
 
 ## Fix
 
-None was built.
+Both are judged. An address counts once the driver has stored it, which it does as it learns it.
 
 ## Test
 
-None: it needs an address beyond loopback, which no test here may use.
+`cases/permissions/keys_in_the_clear.py`, which fails on 0.3.0.
 
 ## Cost
 
-None.
+Such a pair needs TLS, or its passwords set on each cluster.

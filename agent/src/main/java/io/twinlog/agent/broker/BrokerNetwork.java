@@ -18,12 +18,14 @@ import io.twinlog.core.call.Network;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.flip.PeerRoutes;
+import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.network.ChannelBuilders;
@@ -81,6 +83,13 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                         "pings",
                         Connections.PING_EVERY,
                         () -> List.of(peers, controllers, brokers).forEach(Connections::pingIdle));
+    }
+
+    /** Whether calls to the link's other cluster could be overheard, at any address that they may go to. */
+    public boolean inTheClear(Link link) {
+        return Agent.settings()
+                .inTheClear(Stream.concat(link.spec().peerBootstrap().stream(), peerBrokers.advertised(link))
+                        .toList());
     }
 
     private static Connections connections(

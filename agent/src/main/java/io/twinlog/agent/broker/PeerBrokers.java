@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
@@ -55,12 +56,17 @@ final class PeerBrokers {
         ClusterClient client = new ClusterClient(connections, peer.bootstrap(), peer.clusterId());
         client.knowBrokers(broker.links().stream()
                 .filter(link -> Address.peer(link.spec()).equals(peer))
-                .flatMap(link -> stored(link).stream())
-                .filter(stored -> stored.bootstrap().equals(peer.bootstrap()))
-                .flatMap(stored -> stored.brokers().stream())
+                .flatMap(this::advertised)
                 .map(Endpoint::parse)
                 .toList());
         return client;
+    }
+
+    /** As they were last learned through the link's present addresses. */
+    Stream<String> advertised(Link link) {
+        return stored(link).stream()
+                .filter(stored -> stored.bootstrap().equals(link.spec().peerBootstrap()))
+                .flatMap(stored -> stored.brokers().stream());
     }
 
     /** For one thread, which may block. */

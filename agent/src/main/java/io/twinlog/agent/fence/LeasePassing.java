@@ -1,6 +1,5 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LeaseTimes;
@@ -40,7 +39,7 @@ public final class LeasePassing implements Component {
             return;
         }
         Set<UUID> inTheClear = links.stream()
-                .filter(link -> Agent.settings().inTheClear(link.spec().peerBootstrap()))
+                .filter(broker.network()::inTheClear)
                 .map(link -> link.spec().id())
                 .collect(Collectors.toSet());
         List<ControllerCalls.LeaseLeft> leases = links.stream()

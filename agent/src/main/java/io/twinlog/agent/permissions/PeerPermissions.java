@@ -1,6 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.controller.PermissionNotes;
@@ -12,7 +11,6 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Update;
@@ -151,20 +149,18 @@ final class PeerPermissions {
     }
 
     private Offers.Offer fetch(boolean committed) {
-        List<LinkSpec> links = Permissions.linksWith(broker.view(), clusterId).stream()
-                .map(Link::spec)
-                .toList();
+        List<Link> links = Permissions.linksWith(broker.view(), clusterId);
         if (links.isEmpty()) {
             throw new NoAnswer("the link is gone");
         }
-        LinkSpec via = links.get(0);
+        Link via = links.get(0);
         var call = new Offers.ReadPermissions(
                 broker.clusterId(),
-                links.stream().map(LinkSpec::id).collect(Collectors.toSet()),
+                links.stream().map(link -> link.spec().id()).collect(Collectors.toSet()),
                 received,
-                Agent.settings().inTheClear(via.peerBootstrap()),
+                broker.network().inTheClear(via),
                 committed);
-        Offers.Offer offer = broker.network().await(Address.peer(via), call, TIMEOUT);
+        Offers.Offer offer = broker.network().await(Address.peer(via.spec()), call, TIMEOUT);
         if (offer.whole()) {
             theirs.clear();
             theirLedger.clear();
