@@ -1,6 +1,6 @@
 # A grant to everyone did not cross, and `check` passed
 
-IDs: none; a lead on permissions
+IDs: op-5
 State: fixed
 Found by: a model testing permissions, from leads in the code
 

@@ -1,6 +1,6 @@
 # A grant that was revoked while its topic was out of the link came back
 
-IDs: none; a lead on permissions
+IDs: op-2
 State: fixed
 Found by: a model testing permissions, from leads in the code
 
@@ -15,6 +15,7 @@ A change outside the links was stamped only if the permission had a stamp alread
 ## Fix
 
 Each change of a link's names is stored as a departure, and a cluster stamps the revocations of what it then wrote.
+A model testing the operator's tools found the same where the user had been given `All` on the cluster in between. So a writer also stamps those of a principal that stays.
 
 A link that is deleted and made again is a new one, and names such a copy as `access-differs`. Stamping there too was dropped by reasoning: an operator who tidies the former standby would then revoke the writer's users at the next link.
 

@@ -1,5 +1,6 @@
 """A link selects some principals, and one of them reads by a grant to everyone: `check` must fail until the standby has
-that grant. And a grant from before the link is revoked while its topic is out of the link: it must not come back."""
+that grant. And grants from before the link are revoked while their topic is out of the link, or their user has All on
+the cluster: they must not come back."""
 
 from lib import Short, main, need, pair, until
 from rights import PASSWORD, alter, crossed, linked, reads, topic, unset
@@ -14,8 +15,13 @@ def check():
         keys.set_password("east", "shop", PASSWORD)
         for name in ("eu.pay", "eu.left"):
             keys.grant("east", "shop", "TOPIC", name, "READ")
-        linked(keys, "eu", "east", "west", "--principals", "shop")
+        keys.set_password("east", "boss", PASSWORD)
+        keys.grant("east", "boss", "TOPIC", "eu.pay", "READ")
+        linked(keys, "eu", "east", "west", "--principals", "shop|boss")
         crossed(keys, "shop")
+        crossed(keys, "boss")
+        keys.grant("east", "boss", "BROKER", "kafka-cluster")
+        keys.revoke("east", "boss")
         wrong = []
 
         keys.grant("east", "*", "TOPIC", "eu.rates", "READ")
@@ -35,6 +41,8 @@ def check():
         until(lambda: all(reads(keys, "west", "shop", name) for name in ("eu.pay", "eu.rates")), "the grants apply")
         if reads(keys, "west", "shop", "eu.left"):
             wrong.append("the revoked grant on eu.left came back")
+        if reads(keys, "west", "boss", "eu.pay"):
+            wrong.append("the revoked grant of boss came back")
         need(not wrong, wrong)
         return "check named the grant to everyone, and the revocation stands"
 

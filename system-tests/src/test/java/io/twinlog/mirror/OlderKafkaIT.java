@@ -12,6 +12,13 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +77,28 @@ class OlderKafkaIT {
             east.twinlog("switchover");
             assertThat(east.read(ledger)).isEqualTo(numbered("kept", 10));
             assertThat(committed(east, ledger)).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void aStandbyThatCannotApplyASubnetsDenialSaysSo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        SandboxOptions options = new SandboxOptions()
+                .brokers(1)
+                .internalPartitions(1)
+                .kafkaLibs(Sandbox.WEST, KAFKA_4_3)
+                .setting("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+                .setting("super.users", "User:ANONYMOUS");
+        try (Sandbox sandbox = Sandbox.up(folder, options)) {
+            var denial = new AclBinding(
+                    new ResourcePattern(ResourceType.TOPIC, "ledger", PatternType.LITERAL),
+                    new AccessControlEntry("User:alice", "127.0.0.0/8", AclOperation.READ, AclPermissionType.DENY));
+            new Site(sandbox, Sandbox.EAST)
+                    .admin(admin -> admin.createAcls(List.of(denial)).all());
+
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(sandbox.run(Sandbox.WEST, "check").stdout())
+                                    .contains("access-refused", "subnet"));
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import kafka.network.RequestChannel;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.Resource;
@@ -39,6 +40,7 @@ public final class CallServer {
     private final Map<String, Route<?, ?>> routes = new ConcurrentHashMap<>();
     private final Map<String, Integer> looking = new ConcurrentHashMap<>();
     private volatile Function<Envelope, Optional<CompletableFuture<Reply>>> toDriver = envelope -> Optional.empty();
+    private volatile Predicate<String> following = listener -> false;
 
     /** May block. */
     @FunctionalInterface
@@ -97,6 +99,11 @@ public final class CallServer {
         toDriver = forward;
     }
 
+    /** @param listeners by name, those on which nobody may act as a node */
+    public void following(Predicate<String> listeners) {
+        following = listeners;
+    }
+
     /** Answers a Kafka request if it carries a call, and returns whether it did. */
     public boolean intercept(Request request, RequestChannel channel, AuthHelper auth) {
         byte[] payload = request.header().apiKey() == ApiKeys.DESCRIBE_CLUSTER
@@ -119,6 +126,12 @@ public final class CallServer {
     private Caller authorize(Envelope envelope, Request request, AuthHelper auth) {
         String principal = request.context().principal().toString();
         Access access = envelope.onBehalfOf() == null ? route(envelope.type()).access() : Access.NODE;
+        String listener = request.context().listenerName();
+        if (access == Access.NODE && following.test(listener)) {
+            throw new Refusal(
+                    "Listener " + listener
+                            + " follows a link, and the other cluster reaches it there; use separate listeners for applications and for the link.");
+        }
         if (!auth.authorize(request.context(), access.operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
             throw new Refusal(principal + " may not do this; grant it " + access.operation + " on the cluster.");
         }

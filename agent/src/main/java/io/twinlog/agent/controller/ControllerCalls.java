@@ -47,8 +47,12 @@ public interface ControllerCalls {
      * Takes changes of permissions from the other cluster.
      *
      * @param settled the revocations that have met all that the other cluster had
+     * @param peer that cluster's ID; null before release 0.3.1
      */
-    record MergePermissions(List<Update> updates, List<Revocation> settled) implements Call<Applied> {
+    record MergePermissions(
+            List<Update> updates,
+            List<Revocation> settled,
+            @Nullable String peer) implements Call<Applied> {
         public MergePermissions {
             settled = Objects.requireNonNullElse(settled, List.of());
         }

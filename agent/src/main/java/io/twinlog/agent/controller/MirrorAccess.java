@@ -26,6 +26,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.controller.TwinlogPermissions;
 import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the other cluster's permissions in one batch with their notes, under Kafka's own checks. Each operation
@@ -55,7 +56,9 @@ final class MirrorAccess {
                         && stampOf(update.next()).changed().equals(update.expected()))
                 .toList();
         return apply(
-                narrowed.inForce() && updates.stream().anyMatch(MirrorAccess::altersAcl) ? onArrival(updates) : updates,
+                narrowed.inForce() && updates.stream().anyMatch(MirrorAccess::altersAcl)
+                        ? onArrival(updates, call.peer())
+                        : updates,
                 batch);
     }
 
@@ -64,8 +67,10 @@ final class MirrorAccess {
     }
 
     /** Here and not on the driver, so that no revocation or change of a link can come in between. */
-    private List<Update> onArrival(List<Update> updates) {
-        List<Revocation> revocations = Revocation.in(log.quorum().settings(PermissionNotes.RESOURCE));
+    private List<Update> onArrival(List<Update> updates, @Nullable String peer) {
+        List<Revocation> revocations = Revocation.in(log.quorum().settings(PermissionNotes.RESOURCE)).stream()
+                .filter(revocation -> revocation.awaits(peer, log.links()))
+                .toList();
         Set<StandardAcl> held = Set.copyOf(kafka.acls().values());
         Reach reach = narrowed.reach();
         return updates.stream()

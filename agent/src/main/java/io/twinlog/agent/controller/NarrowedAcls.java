@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.controller.TwinlogPermissions;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +37,17 @@ final class NarrowedAcls {
         return new Reach(log.links().stream().map(Link::spec).toList(), departures());
     }
 
-    /** The former settings of the links that this cluster wrote then, and still has. */
-    List<LinkSpec> formerlyWritten() {
+    /** The settings, present and former, under which this cluster has written the links that it still has. */
+    List<LinkSpec> written() {
         Set<UUID> ids = log.links().stream().map(link -> link.spec().id()).collect(Collectors.toSet());
-        return departures().all().stream()
-                .filter(left -> left.keepsGrants() && ids.contains(left.link().id()))
-                .map(Departures.Departure::link)
+        return Stream.concat(
+                        log.links().stream()
+                                .filter(link -> link.state().inOffice())
+                                .map(Link::spec),
+                        departures().all().stream()
+                                .filter(left -> left.keepsGrants()
+                                        && ids.contains(left.link().id()))
+                                .map(Departures.Departure::link))
                 .toList();
     }
 

@@ -86,16 +86,16 @@ final class PermissionGuard {
         Function<Permission, List<Link>> covering = change -> links.stream()
                 .filter(link -> new AccessScope(link.spec(), links, staying).covers(change.entry()))
                 .toList();
-        List<LinkSpec> former = narrowed.formerlyWritten();
+        List<LinkSpec> written = narrowed.written();
         long now = System.currentTimeMillis();
         List<ApiMessageAndVersion> stamped = new ArrayList<>(revocations(command, now));
         for (Permission change : unrecorded(command, covering)) {
-            stamped.addAll(admit(change, covering.apply(change), former, now));
+            stamped.addAll(admit(change, covering.apply(change), written, now));
         }
         for (ApiMessageAndVersion record : records) {
             Permission change = changeIn(record);
             if (change != null) {
-                stamped.addAll(admit(change, covering.apply(change), former, now));
+                stamped.addAll(admit(change, covering.apply(change), written, now));
             }
             stamped.add(record);
         }
@@ -155,16 +155,16 @@ final class PermissionGuard {
         return PermissionNotes.stamp(kafka, change.entry().fingerprint());
     }
 
-    /** The other cluster still has the copy from then, which would undo the revocation if the name returned. */
-    private static boolean revokesWhatCrossed(Permission change, List<LinkSpec> former) {
+    /** The other cluster may have a copy from before its name left, or its principal came to stay, which would undo it. */
+    private static boolean revokesWhatCrossed(Permission change, List<LinkSpec> written) {
         return change.restricts()
-                && former.stream().anyMatch(link -> new AccessScope(link, Set.of()).covers(change.entry()));
+                && written.stream().anyMatch(link -> new AccessScope(link, List.of(), Set.of()).covers(change.entry()));
     }
 
     /** Its note. One that has left the links keeps a true one, in case it returns. */
-    private List<ApiMessageAndVersion> admit(Permission change, List<Link> covering, List<LinkSpec> former, long now) {
+    private List<ApiMessageAndVersion> admit(Permission change, List<Link> covering, List<LinkSpec> written, long now) {
         Stamp before = stampOf(change);
-        if (covering.isEmpty() && before.equals(Stamp.NONE) && !revokesWhatCrossed(change, former)) {
+        if (covering.isEmpty() && before.equals(Stamp.NONE) && !revokesWhatCrossed(change, written)) {
             return List.of();
         }
         // What is left of a lifted denial is this cluster's alone.

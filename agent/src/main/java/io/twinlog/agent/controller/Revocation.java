@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.link.Link;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.Digest;
@@ -55,6 +56,12 @@ public record Revocation(
                 .filter(note -> isKey(note.getKey()))
                 .map(note -> Json.read(note.getValue(), Revocation.class))
                 .toList();
+    }
+
+    /** Whether it must meet what that cluster has. A replaced standby's successor may have been made from its backup. */
+    public boolean awaits(@Nullable String cluster, List<Link> links) {
+        return peer.equals(cluster)
+                || links.stream().noneMatch(link -> peer.equals(link.spec().peerClusterId()));
     }
 
     /** A repeat replaces the earlier one. */

@@ -29,6 +29,7 @@ final class Scope {
         this.listeners = listeners;
         broker.requests().after(ApiKeys.METADATA, Scope::markInternal);
         broker.requests().after(ApiKeys.LIST_GROUPS, this::listOwnGroups);
+        broker.calls().following(listener -> listeners.followed(listener) != null);
         new ClusterRequests(broker, listeners).register();
     }
 

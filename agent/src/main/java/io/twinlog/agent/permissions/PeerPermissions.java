@@ -112,7 +112,7 @@ final class PeerPermissions {
         List<Revocation> revocations = Revocation.in(
                         PermissionNotes.stored(broker.view().image()))
                 .stream()
-                .filter(revocation -> revocation.peer().equals(clusterId))
+                .filter(revocation -> revocation.awaits(clusterId, broker.links()))
                 .limit(UPDATES_PER_CALL)
                 .toList();
         Offers.Offer offer = fetch(!revocations.isEmpty());
@@ -137,7 +137,7 @@ final class PeerPermissions {
                 && updates.stream()
                         .noneMatch(update -> update.widens() && update.next().kind() == AccessEntry.Kind.ACL)) {
             refused.putAll(controller
-                    .apply(new ControllerCalls.MergePermissions(List.of(), revocations))
+                    .apply(new ControllerCalls.MergePermissions(List.of(), revocations, clusterId))
                     .refused());
         }
         Set<String> nodes = new HashSet<>(local.nodes());
@@ -189,7 +189,7 @@ final class PeerPermissions {
         for (int from = 0; from < updates.size(); from += UPDATES_PER_CALL) {
             List<Update> part = updates.subList(from, Math.min(updates.size(), from + UPDATES_PER_CALL));
             refused.putAll(controller
-                    .apply(new ControllerCalls.MergePermissions(part, List.of()))
+                    .apply(new ControllerCalls.MergePermissions(part, List.of(), clusterId))
                     .refused());
         }
         return refused;

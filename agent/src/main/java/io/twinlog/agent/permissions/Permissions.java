@@ -88,7 +88,7 @@ public final class Permissions implements Component {
 
     /** Blocks until this broker has all that its controller had committed. */
     UUID committedRevision() {
-        change(new ControllerCalls.MergePermissions(List.of(), List.of()));
+        change(new ControllerCalls.MergePermissions(List.of(), List.of(), null));
         return inventory.current().revision();
     }
 

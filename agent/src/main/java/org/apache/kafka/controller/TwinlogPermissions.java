@@ -11,6 +11,7 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.requests.ApiError;
@@ -102,6 +103,10 @@ public final class TwinlogPermissions {
 
     /** Empty if it exists. */
     public List<ApiMessageAndVersion> planAcl(AclBinding acl) {
+        if (CREATE_ACLS.getParameterCount() == 1 && acl.entry().host().contains("/")) {
+            // It would store the host, and never match it.
+            throw new UnsupportedVersionException("Kafka 4.3 does not apply an ACL whose host is a subnet.");
+        }
         Object[] arguments = {List.of(acl), features.metadataVersionOrThrow()};
         ControllerResult<?> result = (ControllerResult<?>)
                 Private.run(() -> CREATE_ACLS.invoke(acls, Arrays.copyOf(arguments, CREATE_ACLS.getParameterCount())));

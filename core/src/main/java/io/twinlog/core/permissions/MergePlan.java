@@ -102,7 +102,7 @@ public final class MergePlan {
 
     public List<Link> concerned(AccessEntry entry) {
         return links.stream()
-                .filter(link -> new AccessScope(link.spec(), staying).concerns(entry))
+                .filter(link -> new AccessScope(link.spec(), links, staying).concerns(entry))
                 .toList();
     }
 

@@ -1,0 +1,36 @@
+"""East's wildcard denial is deleted on west, and so stays for east's own topics. One of those is then linked. Nobody has
+deleted the denial on east, so that must be refused, or the topic stay closed. CONTROL=1 leaves out the deletion."""
+
+from lib import CONTROL, attempt, main, need, pair, until
+from rights import PASSWORD, crossed, linked, reads, topic, unset
+from secured import Keys
+
+
+def check():
+    with pair("--secured", "--no-link") as p:
+        keys = Keys(p)
+        for name in ("eu.pay", "payroll"):
+            topic(keys, "east", name, [name])
+        keys.set_password("east", "alice", PASSWORD)
+        keys.grant("east", "alice", "TOPIC", "*", "READ")
+        keys.grant("east", "alice", "TOPIC", "*", "READ", permission="DENY")
+        linked(keys)
+        crossed(keys, "alice")
+        p.command("switchover", p.west, *keys.operator)
+        p.command("rejoin", p.east, *keys.operator)
+        if not CONTROL:
+            unset(keys, "west", "alice", "TOPIC", "*", "READ", permission="DENY")
+            until(lambda: reads(keys, "east", "alice", "eu.pay"), "the deletion crosses")
+        p.command("switchover", p.east, *keys.operator)
+        p.command("rejoin", p.west, *keys.operator)
+        need(not reads(keys, "east", "alice", "payroll"), "inconclusive: payroll is open before it is linked")
+        done = attempt("link", "alter", "--bootstrap-server", p.east, "--topics", r"eu\..*|payroll", *keys.operator)
+        if done.returncode:
+            need("alice" in done.stderr, f"inconclusive: link alter: {done.stderr}")
+            return "the change is refused, and names the denial"
+        until(lambda: "payroll" in keys.root["west"].list_topics(timeout=10).topics, "payroll crosses")
+        need(not reads(keys, "east", "alice", "payroll"), "linking payroll opened it")
+        return "the denial stands"
+
+
+main(check, known="linking payroll opened it")
