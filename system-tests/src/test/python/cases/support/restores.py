@@ -6,14 +6,15 @@ from lib import attempt, named, need, pair, read, until, write
 from nodes import checked
 
 
-def restore_while_frozen(cluster):
-    """Backs the writer up, writes on and restores it, all while one cluster's controller is frozen."""
+def restore_without_controller(cluster):
+    """Backs the writer up, writes on and restores it, all while one cluster's controller is away."""
     with pair() as p:
         p.topics(t=1)
         write(p.east, "t", named("base", 0, 10))
         p.settle()
         controller = f"{cluster}/{p.layout['clusters'][cluster]['controllers'][0]['id']}"
-        p.act("pause", controller)
+        # A backup would wake a frozen node of its cluster.
+        p.act("pause" if cluster == "west" else "kill", controller)
         time.sleep(2)
         p.act("backup", "east")
         time.sleep(3)
