@@ -1,0 +1,37 @@
+# Default Java producers stay with a lost region for minutes
+
+IDs: K35, K76, T3 and T6 of K84
+State: open
+Found by: a model testing failovers on separate machines, and the refused 0.4.0
+
+## How it showed
+
+[Among 48 dead brokers](../many-dead-brokers.md) the last default producer took over 60 s. One was seen never to leave a silent region. That needs only three brokers:
+
+| Three frozen leaders, 20 producers of each kind, one run | Default: writing after 100 s | With the manual's settings: the last, s |
+|---|---|---|
+| A pair, failed over | 3 | 24 |
+| One cluster of stock Kafka, where a fourth broker takes over | 9 | 32 |
+
+A new client that first tries a silent standby waits alike. That, and transactional producers at 2 x 48, were not run again.
+
+## Cause
+
+By the client's source, it opens no connection for a Metadata request while another is being opened. It dials each silent leader again as soon as the last attempt has timed out,
+so one nearly always is. A producer that misses the gap after its first timeouts waits for `metadata.recovery.rebootstrap.trigger.ms`, five minutes.
+
+## Fix
+
+None in a broker: the dead ones answer nothing, and the live ones are not asked. The client would have to hold a socket to the standby beforehand. These ways to that were reasoned through, and not built.
+
+| Way | Why not |
+|---|---|
+| Name a standby broker as a leader | Those writes would wait for the other region, and for 30 s when it is silent |
+| Name only the standby's brokers in a client's first answer | Every start would depend on the standby, and the client closes the socket after nine idle minutes |
+| Hang up now and then | A producer with records dials its leaders first |
+
+The [settings for a silent region](../../docs/clients.md#settings-for-a-silent-region) cure it.
+
+## Test
+
+`cases/flips/silent_region.py` is expected to fail; `STOCK=1` is its control.
