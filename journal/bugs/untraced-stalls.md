@@ -11,9 +11,9 @@ switchover of 63.5 s, and a producer that was refused sequence 0 on an unlinked 
 
 ## Cause
 
-Unknown, and those runs' logs were not kept. The commit's 30 s are a Java client's request timeout. The three slow steps ran at 2 x 48 brokers, and ended by themselves.
+Unknown, and those runs' logs are not at hand. The commit's 30 s are a Java client's request timeout. The three slow steps ended by themselves.
 The refused producer had no link. Kafka's source takes any sequence from an unknown producer, so a new leader that refuses the first batch and takes the second would explain it. None was staged again.
 
 ## Test
 
-None can be built without a trigger, and three of them need more machines than one.
+None can be built without a trigger.
