@@ -59,7 +59,10 @@ def check():
                 seen = now
                 say(f"after {time.monotonic() - began:.0f} s, {now[0]} default and {now[1]} tuned producers write")
         # Each tries its bootstrap servers at random, so a rare one meets only silent ones for a minute.
-        need(seen[1] >= COUNT - 2, f"only {seen[1]} of {COUNT} producers with the manual's settings write after {WATCH} s")
+        need(
+            seen[1] >= COUNT - 2,
+            f"only {seen[1]} of {COUNT} producers with the manual's settings write after {WATCH} s",
+        )
         need(seen[0] == COUNT, f"only {seen[0]} of {COUNT} default producers write after {WATCH} s")
         return "every producer writes again"
 
