@@ -63,6 +63,20 @@ class UnattendedTest extends Stories {
     }
 
     @Test
+    void aLossThatPassesItsBoundDuringTheHoldStopsTheFailover() {
+        setPolicy(Mode.ON, 10_000, 4000);
+        world.faults.kill(world.east);
+        runUntil(() -> world.west.link().state().hold() != null);
+        world.steps.lagMillis = 30_000;
+        world.clock.runFor(20_000);
+
+        assertThat(world.west.link().phase()).isEqualTo(Phase.FOLLOWING);
+        assertThat(ask(world.west, new Steps.DescribeProtocol("main")))
+                .asString()
+                .contains("failover-withheld", "--max-loss");
+    }
+
+    @Test
     void aStandbyThatDiesWhileItHoldsStopsNoWriter() {
         setPolicy(Mode.ON, 10_000, 4000);
         world.faults.kill(world.east);
