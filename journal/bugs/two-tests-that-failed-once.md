@@ -1,0 +1,19 @@
+# LinkDriverIT and CausesIT failed on overloaded machines
+
+IDs: K72
+State: open
+Found by: a model testing the refused 0.4.0, and one testing the fixes of the flips
+
+## How it showed
+
+`LinkDriverIT` failed twice and `CausesIT` once. Neither the message nor the case is at hand.
+
+## Cause
+
+Not found. `LinkDriverIT` then passed four runs of four, and `CausesIT` one of one, at load averages of 40 to 500 on 32 cores.
+
+One suspect, by reading: `LinkDriverIT` expects the next write at exactly the next offset, but its producer has no idempotence, so an attempt that is stored and not acknowledged shifts that.
+
+## Test
+
+None can be built without the failure. Both tests are unchanged.
