@@ -3,7 +3,7 @@
 import json
 import time
 
-from confluent_kafka import ConsumerGroupTopicPartitions, Producer, TopicPartition
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import (
     AlterConfigOpType,
     ConfigEntry,
@@ -13,6 +13,14 @@ from confluent_kafka.admin import (
 )
 
 from lib import QUIET, admin, attempt, need, read, until
+
+ELECTING = (
+    KafkaError.FENCED_LEADER_EPOCH,
+    KafkaError.UNKNOWN_LEADER_EPOCH,
+    KafkaError.NOT_LEADER_FOR_PARTITION,
+    KafkaError.LEADER_NOT_AVAILABLE,
+    KafkaError.OFFSET_NOT_AVAILABLE,
+)
 
 
 def batch(servers, topic, values, **settings):
@@ -34,11 +42,19 @@ def trim(servers, topic, offset, partition=0):
 
 
 def extent(servers, topic, partition=0):
-    client = admin(servers)
-    return tuple(
-        list(client.list_offsets({TopicPartition(topic, partition): spec}).values())[0].result(30).offset
-        for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
-    )
+    """A log's start and end. librdkafka does not ask again by itself when the leader or its epoch has just changed."""
+    end = time.monotonic() + 30
+    while True:
+        client = admin(servers)
+        try:
+            return tuple(
+                list(client.list_offsets({TopicPartition(topic, partition): spec}).values())[0].result(30).offset
+                for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
+            )
+        except KafkaException as error:
+            if error.args[0].code() not in ELECTING or time.monotonic() > end:
+                raise
+            time.sleep(0.3)
 
 
 def commit(servers, group, topic, offset, epoch=None):
