@@ -1,7 +1,7 @@
 # `restore-topic` can show half of a transaction
 
-IDs: ops-1
-State: fixed
+IDs: ops-1, brk-1
+State: open
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -14,16 +14,17 @@ A deleted topic's copy is kept as far as each partition had arrived, and what is
 
 ## Fix
 
-The recovery point's marks are noted when the copy is set aside. At the restore each commit marker beyond them becomes an abort: `UncoveredCommits` writes the tail again in the
-local epoch, with every record at its offset. A cut with a quarantine was rejected, since it would also drop plain records, and a replay would bring the halves back.
+One was built and undone. It noted the recovery point's marks with the kept copy, and at the restore wrote each commit marker beyond them again as an abort. The case passed.
+But a model testing that fix (brk-1) had another topic of the transactions lag at the deletion. The point then went on without the deleted topic, and 29 of 60 confirmed debits came back
+aborted while their credits stood. It had overwritten the markers in the only copy, which is worse than showing all that arrived.
 
-A copy for which there was no mark, as one that 0.3.0 set aside, is restored as before.
+Left to try: note the first commit that a partition of the deleted topic itself lacks, when the point forgets those partitions, and list what is aborted.
+A cut with a quarantine was rejected, since it would also drop plain records.
 
 ## Test
 
-`cases/links/restored_topic_torn.py`, which was an expected failure before.
+`cases/links/restored_topic_torn.py`, expected to fail.
 
 ## Cost
 
-Transactions that had arrived whole but were not yet covered, usually those of the last few hundred ms, are aborted too. `read_uncommitted` still shows them. A broker that
-crashes while it writes the tail again can lose that tail, if it has no follower.
+None.

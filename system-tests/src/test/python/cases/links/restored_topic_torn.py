@@ -58,4 +58,4 @@ def check():
         return f"{len(seen)} transactions, all whole, and {plain} plain record after them"
 
 
-main(check)
+main(check, known="a debit without its credit")

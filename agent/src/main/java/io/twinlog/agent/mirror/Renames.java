@@ -9,8 +9,6 @@ import io.twinlog.core.call.DeletedTopics;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
-import io.twinlog.core.point.Mark;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Successors;
 import java.io.IOException;
@@ -19,7 +17,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +33,6 @@ import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,13 +49,8 @@ public final class Renames implements Component {
 
     private record Handed(UnifiedLog from, TopicPartition to, List<String> shared) {}
 
-    /**
-     * To each broker: aborts what is open in the partitions of a kept copy that it leads. No marker would ever come.
-     *
-     * @param marks see {@link DeletedTopics.Kept#marks}
-     */
-    public record EndTransactions(UUID topicId, @Nullable Map<Integer, Position> marks)
-            implements Call<Steps.Reconciled> {}
+    /** To each broker: aborts what is open in the partitions of a kept copy that it leads. No marker would ever come. */
+    public record EndTransactions(UUID topicId) implements Call<Steps.Reconciled> {}
 
     public Renames(Broker broker) {
         this.broker = broker;
@@ -200,14 +191,7 @@ public final class Renames implements Component {
                 view -> Stream.ofNullable(view.image().topics().getTopic(LinkView.kafkaId(call.topicId())))
                         .filter(topic -> topic.name().startsWith(DeletedTopics.PREFIX))
                         .toList())) {
-            Map<Integer, Position> marks = Objects.requireNonNullElse(call.marks(), Map.of());
-            leader.exclusive(() -> true, () -> {
-                if (!marks.isEmpty()) {
-                    UncoveredCommits.abort(
-                            leader, marks.getOrDefault(leader.id().index(), Mark.START.position()));
-                }
-                leader.abortBelow(Long.MAX_VALUE);
-            });
+            leader.exclusive(() -> true, () -> leader.abortBelow(Long.MAX_VALUE));
             long end = leader.log().logEndOffset();
             if (leader.leads() && leader.followersReach(end)) {
                 done.add(leader.id());

@@ -1,7 +1,6 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -14,7 +13,6 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Digest;
@@ -23,7 +21,6 @@ import io.twinlog.core.sync.Successors;
 import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,16 +65,8 @@ final class DeletedCopies {
                 empty.add(copy.id());
             } else {
                 successor(metadata, copy.id())
-                        .ifPresent(id -> kept.add(new Kept(
-                                id,
-                                link.name(),
-                                copy.name(),
-                                copy.id(),
-                                now,
-                                copy.settings(),
-                                held,
-                                null,
-                                marks(link, copy))));
+                        .ifPresent(id -> kept.add(
+                                new Kept(id, link.name(), copy.name(), copy.id(), now, copy.settings(), held, null)));
             }
         }
         if (!empty.isEmpty()) {
@@ -88,17 +77,6 @@ final class DeletedCopies {
             record(link, kept, now);
             rename(link, kept);
         }
-    }
-
-    private Map<Integer, Position> marks(Link link, TopicSpec copy) {
-        Map<Integer, Position> marks = new HashMap<>();
-        for (PartitionId partition : Orphans.partitions(List.of(copy))) {
-            Position mark = broker.service(Coverage.class).marked(link, partition);
-            if (mark != null) {
-                marks.put(partition.index(), mark);
-            }
-        }
-        return marks;
     }
 
     static Optional<UUID> successor(LocalMetadata metadata, UUID topic) {

@@ -221,7 +221,7 @@ final class KeptCopies {
         long deadline = System.nanoTime() + ABORT_TIMEOUT.toNanos();
         Map<Integer, Long> ends = new HashMap<>();
         while (true) {
-            for (var answer : metadata.askEveryBroker(new Renames.EndTransactions(kept.id(), kept.marks()))) {
+            for (var answer : metadata.askEveryBroker(new Renames.EndTransactions(kept.id()))) {
                 for (Suffix range : answer.suffixes()) {
                     ends.put(range.partition(), range.suffixEnd());
                 }

@@ -1,7 +1,6 @@
 package io.twinlog.core.call;
 
 import io.twinlog.core.link.Internal;
-import io.twinlog.core.link.Position;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,6 @@ public interface DeletedTopics {
      * @param topic its name when it was deleted
      * @param ranges what its partitions held, as far as their leaders said
      * @param offsets its groups' last offsets; null for the few seconds until they are collected
-     * @param marks where the recovery point lay, by partition; null or empty if there was none, or it was not noted
      */
     record Kept(
             UUID id,
@@ -30,10 +28,9 @@ public interface DeletedTopics {
             long deletedMs,
             Map<String, String> settings,
             List<Suffix> ranges,
-            @Nullable List<GroupOffset> offsets,
-            @Nullable Map<Integer, Position> marks) {
+            @Nullable List<GroupOffset> offsets) {
         public Kept with(List<GroupOffset> collected) {
-            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks);
+            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected);
         }
     }
 
