@@ -151,11 +151,17 @@ class OutageIT {
             eventually().until(() -> west.offset(large, OffsetSpec.latest()) > 2);
             assertThat(west.twinlog("status").toString()).contains("copying-again");
             // The earlier copy would rightly open until the point's next sweep, every ten seconds, has passed its end.
-            eventually()
-                    .untilAsserted(() -> assertThat(
-                                    west.twinlog("failover", "--dry-run").path("pending"))
-                            .extracting(JsonNode::asText)
-                            .contains("large-0"));
+            List<Long> offered = new ArrayList<>();
+            eventually().untilAsserted(() -> {
+                JsonNode dryRun = west.twinlog("failover", "--dry-run");
+                for (JsonNode cut : dryRun.path("partitions")) {
+                    if (cut.path("topic").asText().equals("large")) {
+                        offered.add(cut.path("cut_offset").asLong());
+                    }
+                }
+                assertThat(dryRun.path("pending")).extracting(JsonNode::asText).contains("large-0");
+            });
+            assertThat(offered).allMatch(cut -> cut == 2, "the earlier copy's end");
 
             sandbox.cut(Sandbox.EAST, Sandbox.WEST);
             committing.commitTransaction();

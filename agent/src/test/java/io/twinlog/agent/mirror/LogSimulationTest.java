@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -104,6 +105,13 @@ class LogSimulationTest {
         assertThat(failures(strict, "ELECT_A_HALF_COPIED_WRITER"))
                 .isNotEmpty()
                 .allMatch(failure -> failure.startsWith("elected-whole"));
+    }
+
+    /** Expected to fail; journal/bugs/after-compaction.md has the schedules. */
+    @ParameterizedTest
+    @CsvSource({"2013696, one-history", "2009449, suffix-kept-until-rejoin"})
+    void knownIssueAfterALongOutage(long seed, String promise) throws Exception {
+        assertThat(run(SimWeakening.NONE, seed)).get().asString().startsWith(promise);
     }
 
     static Stream<SimWeakening> weakenings() {

@@ -38,6 +38,9 @@ final class SimPromises {
     /** The keys that Kafka itself may show wrongly, until one is written at or beyond the offset. */
     private final Map<Integer, Long> keysAtRisk = new HashMap<>();
 
+    /** The same for one replica, until it is elected. */
+    private final Map<SimBroker, Map<Integer, Long>> ownKeysAtRisk = new HashMap<>();
+
     private final Set<Entry> quarantined = new HashSet<>();
     /** What an old writer had and its successor did not. */
     private final Set<Entry> suffixes = new HashSet<>();
@@ -107,7 +110,7 @@ final class SimPromises {
         SimBroker writer = standby.cluster.peer.leader();
         boolean wasPrefix = writer != null && ledger.history(writer.log()).containsAll(before);
         // A copy that a restored writer can no longer vouch for goes to quarantine instead.
-        boolean unproven = restored && before.stream().anyMatch(quarantined::contains);
+        boolean unproven = restored && quarantined.containsAll(before);
         require(
                 "last-copy-kept",
                 failoverWouldOpen || unproven || !wasPrefix,
@@ -140,21 +143,32 @@ final class SimPromises {
                         && !removed.add(value.key())
                         && value.tombstone()
                         && expired.contains(offset)) {
-                    keysAtRisk.merge(value.key(), offset + 1, Math::max);
+                    broker.cluster.brokers.stream()
+                            .filter(other -> !broker.cluster.isInSync(other))
+                            .forEach(other -> atRisk(other).merge(value.key(), offset + 1, Math::max));
                 }
             });
         }
     }
 
+    private Map<Integer, Long> atRisk(SimBroker replica) {
+        return ownKeysAtRisk.computeIfAbsent(replica, absent -> new HashMap<>());
+    }
+
+    private boolean isAtRisk(SimBroker replica, int key, long offset) {
+        return offset
+                < Math.max(keysAtRisk.getOrDefault(key, 0L), atRisk(replica).getOrDefault(key, 0L));
+    }
+
     /** The keys whose last value a consumer does not get, less those that Kafka has put at risk. */
-    private Set<Integer> wrongKeys(Map<Long, Value> committed, Map<Long, Value> consumed) {
+    private Set<Integer> wrongKeys(SimBroker replica, Map<Long, Value> committed, Map<Long, Value> consumed) {
         Map<Integer, Long> expected = SimLedger.latest(committed);
         Map<Integer, Long> shown = SimLedger.latest(consumed);
         Map<Integer, Long> written = new HashMap<>();
         committed.forEach((offset, value) -> written.put(value.key(), offset));
         return Stream.concat(expected.keySet().stream(), shown.keySet().stream())
                 .filter(key -> !Objects.equals(expected.get(key), shown.get(key)))
-                .filter(key -> written.getOrDefault(key, 0L) >= keysAtRisk.getOrDefault(key, 0L))
+                .filter(key -> !isAtRisk(replica, key, written.getOrDefault(key, 0L)))
                 .collect(Collectors.toSet());
     }
 
@@ -194,16 +208,17 @@ final class SimPromises {
                 if (offset >= follower.log().logEndOffset()
                         && committed.get(offset).tombstone()
                         && !held.containsKey(offset)) {
-                    keysAtRisk.merge(key, offset + 1, Math::max);
+                    atRisk(follower).merge(key, offset + 1, Math::max);
                 }
             }
         }
     }
 
     void elected(SimBroker leader, boolean lossy) {
+        atRisk(leader).forEach((key, below) -> keysAtRisk.merge(key, below, Math::max));
         standbyLostRecords |= lossy && !leader.cluster.holdsLease;
         if (leader.cluster.holdsLease) {
-            Set<Integer> keys = lossy ? tornKeys(leader.log()) : Set.of();
+            Set<Integer> keys = lossy ? tornKeys(leader) : Set.of();
             require(
                     "elected-whole",
                     keys.isEmpty() || excuse(keys, leader.log()),
@@ -239,6 +254,11 @@ final class SimPromises {
         restored = true;
     }
 
+    /** The standby has been compared with the copy that was chosen. */
+    void rejoined() {
+        restored = false;
+    }
+
     private void checkNoSuffix(SimBroker writer) {
         List<Entry> back = new ArrayList<>(ledger.read(writer.log()));
         back.retainAll(suffixes);
@@ -264,8 +284,8 @@ final class SimPromises {
         require("lost-tail-stays-lost", back.isEmpty(), () -> writer + " was promoted with " + back);
         require(
                 "opened-whole",
-                tornKeys(writer.log()).isEmpty(),
-                () -> writer + " was promoted without keys " + tornKeys(writer.log()));
+                tornKeys(writer).isEmpty(),
+                () -> writer + " was promoted without keys " + tornKeys(writer));
         checkNoSuffix(writer);
         int band = writer.cluster.link().state().localBand();
         ledger.all().stream()
@@ -274,7 +294,8 @@ final class SimPromises {
     }
 
     /** The keys of which a compacted log lacks a record that nothing later in it replaces. */
-    private Set<Integer> tornKeys(UnifiedLog log) {
+    private Set<Integer> tornKeys(SimBroker replica) {
+        UnifiedLog log = replica.log();
         List<Entry> history = ledger.history(log);
         if (!log.config().compact || log.logStartOffset() == log.logEndOffset()) {
             return Set.of();
@@ -297,11 +318,11 @@ final class SimPromises {
         open.values().forEach(entries -> entries.forEach(entry -> undecided.putAll(entry.records)));
         Set<Integer> keys = new HashSet<>();
         undecided.forEach((offset, value) -> {
-            if (!consumed.containsKey(offset) && offset >= keysAtRisk.getOrDefault(value.key(), 0L)) {
+            if (!consumed.containsKey(offset) && !isAtRisk(replica, value.key(), offset)) {
                 keys.add(value.key());
             }
         });
-        keys.addAll(wrongKeys(committed, without(consumed, undecided.keySet())));
+        keys.addAll(wrongKeys(replica, committed, without(consumed, undecided.keySet())));
         return keys;
     }
 
@@ -354,7 +375,7 @@ final class SimPromises {
         } else {
             require(
                     "latest-value-kept",
-                    wrongKeys(expected, consumed).isEmpty(),
+                    wrongKeys(replica, expected, consumed).isEmpty(),
                     () -> replica + " shows " + SimLedger.latest(consumed) + ", not " + SimLedger.latest(expected));
         }
     }

@@ -128,7 +128,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             world.converge();
             return List.of();
         } catch (SimPromises.Broken broken) {
-            if (world.promises.misledByKafka) {
+            if (world.promises.misledByKafka
+                    && broken.getMessage().matches("(?s)(one-history|same-offsets|latest-value-kept):.*")) {
                 return List.of();
             }
             story.add(0, broken.getMessage());
@@ -533,14 +534,15 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         SimEdges.lineIsCut = false;
         world.startAll();
         int epoch = backup.image().topics().getPartition(TestBroker.TOPIC_ID, 0).leaderEpoch;
-        if (epoch < world.writer.state().leaderEpoch || random.nextBoolean()) {
+        boolean old = epoch < world.writer.state().leaderEpoch || random.nextBoolean();
+        if (old) {
             world.doAllChores();
             world.doAllChores();
         }
         world.writer.restore(backup);
         // Only in this way do its connections end.
         world.standby.leader().feed();
-        world.writerWasRestored = world.writer.stamp() < world.standby.stamp();
+        world.writerWasRestored = old || world.writer.stamp() < world.standby.stamp();
         world.promises.writerRestored(backup.millis(), world.writerWasRestored);
 
         // Its clients come back first, and write under epochs that the standby may hold too.

@@ -288,6 +288,9 @@ final class SimWorld {
                         .done()
                         .isEmpty()) {
             standby.move(Phase.FOLLOWING, standby.link().generation(), null, Map.of());
+            if (!writerWasRestored) {
+                promises.rejoined();
+            }
         }
     }
 
@@ -311,8 +314,9 @@ final class SimWorld {
     }
 
     void acceptRestore() {
+        // A second restore can come while the standby still rejoins for the first.
         if (writerWasRestored
-                && !isFlipping()
+                && writer.holdsLease
                 && writer.has("held." + writer.link().generation() + ".")) {
             try {
                 writer.anyBroker().serve(new Operator.AcceptRestore(null));

@@ -1,0 +1,33 @@
+# Two rare schedules after a long outage of a compacted log
+
+IDs: sim-1, sim-2
+State: open
+Found by: a model testing logs in the log simulation
+
+## How it showed
+
+Of seeds 2,000,000 to 2,019,999, six failed. Three were the model's fault: its operator would not accept a second restore while the standby rejoined for the first.
+
+| Seed | Schedule |
+|---|---|
+| 2013696 (sim-1) | A writer's leader dies with a batch that no follower got, and stays down across a switchover. It then keeps that batch, which no other replica has |
+| 2009449, 2017761 (sim-2) | A failover puts the earlier copy back. A replica of the old writer then compacts records beyond that cut, before the rejoin has saved them |
+
+## Cause
+
+Read from the shrunk schedules. sim-1: the absent replica follows leaders that were copied after compaction had removed the next epoch's first batches. They file that epoch too late, so the batch
+seems shared. The simulation excuses the same on a writer, as Kafka's.
+
+sim-2: the writer's hold had run out, and another of its replicas had compacted those records under the lease. A replica without a lease may still compact as far as it was last allowed.
+
+## Fix
+
+None was built, for lack of time. For sim-1, filing an epoch from the gap's start would give consumers false truncations, so the note would need the old leader's own epochs.
+
+## Test
+
+`LogSimulationTest` expects seeds 2013696 and 2009449 to fail.
+
+## Cost
+
+None.
