@@ -70,8 +70,7 @@ final class SharedPrefixes {
                 : first;
     }
 
-    private static @Nullable Bisection contradiction(
-            UnifiedLog log, SourceLog source, int sourceEpoch, boolean suspect) {
+    static @Nullable Bisection contradiction(UnifiedLog log, SourceLog source, int sourceEpoch, boolean suspect) {
         Lineage own = Logs.lineage(log);
         long last = own.sharedEnd(source.log().lineage()) - 1;
         BatchId theirs = source.lastShared();
