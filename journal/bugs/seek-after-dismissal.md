@@ -1,0 +1,27 @@
+# A dismissed member that seeks reads out of order until its next heartbeat
+
+IDs: cli-9
+State: open
+Found by: a model testing clients and connectors
+
+## How it showed
+
+At a failover a Spring Kafka 4.0.0 listener's commit failed, and the default error handler sought back to the failed record. With the cut at 95, it sought to 117, was out of range, and was reset to the end, 101.
+The listener got 101 ten times and then 102. Two seconds later it was fenced, and went back to 95. No record stayed skipped.
+
+It showed in 3 of 5 runs, for record listeners only with `group.protocol=consumer`. Transactional containers of both protocols got records out of order too, and their results stayed exactly once.
+Ten failures are Spring's default limit, so a sound record may also reach its recoverer. That was not checked.
+
+## Cause
+
+Read in the client's log. A seek drops the leader epoch, so nothing finds the truncation. The new writer serves fetches before the member has heard of its dismissal, and under the consumer protocol a refused commit does not end the membership.
+
+## Fix
+
+None has been tried yet, and the tester named none.
+
+## Test
+
+`cases/groups/before_the_next_heartbeat.py`, expected to fail, as a race. A plain Java member seeks as Spring does, and heartbeats every 40 s to widen the race. The new log is longer than its position, so it needs no reset.
+The case also shows [an error in the same interval](committed-throws-after-dismissal.md), and its failure names each by itself.
+Where the heartbeat came first, both members went on in order.
