@@ -6,7 +6,7 @@ Found by: a model testing producers and transactions, from the code and the manu
 
 ## How it showed
 
-See [aborting-after-a-failover.md](../aborting-after-a-failover.md), which also has their controls on stock Kafka. Nothing was run again.
+See [aborting-after-a-failover.md](../aborting-after-a-failover.md), which also has their controls on stock Kafka. aiokafka's stall showed again in three runs of three, and kafkajs's duplicates in one.
 
 ## Cause
 
@@ -14,11 +14,13 @@ The libraries do the same when a broker fails. Why kafka-python reads records ag
 
 ## Fix
 
-None. The manual says what their applications must do.
+None. A part that kafkajs has numbered anew is a new record to any broker, and aiokafka sends a live broker nothing about its transaction that could be answered.
+The manual says what their applications must do.
 
 ## Test
 
-No expected failure: each is a race inside the library.
+`cases/producers/lost_coordinator.py`, expected to fail for aiokafka's stall, and by chance for kafkajs's duplicates. `RunningClientsIT` bounds the repeated reads by the last stored commit.
+kafka-python's dropped request is a race inside the library, and has no expected failure.
 
 ## Cost
 

@@ -21,7 +21,7 @@ retry, but its sends can fail. A former partner with the same range, 1 in 8 mill
 
 ## Test
 
-`cases/producers/standbys_own_ids.py`, for the part that is fixed.
+`cases/producers/standbys_own_ids.py`, for the part that is fixed; `shared_producer_id.py` beside it, expected to fail, for the idle producer.
 
 ## Cost
 

@@ -26,6 +26,8 @@ def send(producer, value):
 
 def check():
     with pair(*(["--no-agent"] if STOCK else [])) as p:
+        if STOCK:
+            p.clients = p.east
         create_topics(p, "pay", "plain")
         txns = Txns(p, jars=f"{OLDER}/java_3_9.jar:{OLDER}/slf4j-api.jar")
         txns.must("payer init payer linger.ms=1000")
@@ -53,7 +55,7 @@ def check():
         need(not pay("refused"), "inconclusive: no batch was out of order")
         need(any(pay("e") for _ in range(MOST_ABORTS)), f"it has aborted {MOST_ABORTS + 1} times in a row")
         need(pay("f"), "it aborts again")
-        for cluster in (p.east, p.west):
+        for cluster in (p.east,) if STOCK else (p.east, p.west):
             until(lambda: read(cluster, "pay")[-1:] == ["f"], "the last commit")
             need(read(cluster, "pay") == ["a", "b", "e", "f"], f"the log has {read(cluster, 'pay')}")
         return "it went on"

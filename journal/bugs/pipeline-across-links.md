@@ -1,0 +1,28 @@
+# A plain pipeline from one link to another loses results at a failover
+
+IDs: cli-6
+State: open
+Found by: a model testing clients
+
+## How it showed
+
+A group read a topic of one link and wrote one of another, whose mirror had a backlog. After `failover --all-links` it resumed at its last commit, and 20 of 30 surviving inputs never got a result.
+
+## Cause
+
+A commit waits for what was acknowledged before it only in its group's link. Nothing tells a broker which producers belong to a group, unless they use transactions, and those may not span links.
+
+## Fix
+
+One attempt failed: a commit had to be safe in every link from the same writer. The case then passed, but each link's offsets stood still behind any other's pause or backlog, so a
+failover of a healthy link would undo commits without bound (`groups_across_links.py` failed). To leave paused links out would mend that case, but not a backlog.
+
+Nor would it be a whole cure. If only the results' link fails over, the commits are on a writer that goes on, and nothing may take them back.
+
+## Test
+
+`cases/groups/pipeline_across_links.py`, expected to fail.
+
+## Cost
+
+None.
