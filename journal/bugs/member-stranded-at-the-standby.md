@@ -1,7 +1,7 @@
 # A new librdkafka member did not join while the line was cut
 
 IDs: none
-State: fixed
+State: open, over SASL only
 Found by: a model testing consumers and groups
 
 ## How it showed
@@ -18,13 +18,15 @@ librdkafka repeats a request twice, at the same broker. If that one fails, the m
 A broker that can name no writer keeps librdkafka waiting at its greeting, so the client never takes it for usable.
 Over SASL, Kafka answers that greeting by itself. So the writer also leaves silent spares out of librdkafka's first answer, which names no topic.
 
+That was not enough over SASL: 2 of 40 members, and 4 of 60, were still stranded. The one that was traced had both bootstrap servers open, and the standby held its only request for the brokers, and then hung up.
+It sent its look-up on the writer's bootstrap connection, which it closed itself at the first list of brokers. Keeping the login waiting, like the greeting, should end that, and has not been tried.
+
 Answering from the standby's last view was not chosen: a running member would lose the partitions that are newer than that view.
 
 ## Test
 
-`cases/groups/start_behind_a_cut_line.py`.
+`cases/groups/start_behind_a_cut_line.py`. Over SASL, `log_in_behind_a_cut_line.py` is expected to fail.
 
 ## Cost
 
 While the standby is silent, librdkafka forgets the spares at each look-up without topics, until its next one with topics. If the writer dies in between, it finds the standby through `bootstrap.servers`.
-Over SASL a member can still be stranded, if it starts before the writer has noticed the cut, or if the line is cut one way.

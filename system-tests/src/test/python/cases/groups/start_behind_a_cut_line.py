@@ -1,14 +1,8 @@
 """The line between the clusters is cut, and the writer goes on. New librdkafka members that know both clusters must all
 begin to read. Each picks its brokers at random, so there are many: some start at once, and some when the writer has noticed."""
 
-import time
-
 from lib import main, need, pair, write
-from polling import Polling
-
-MEMBERS = 40
-# One that is stranded waits five minutes.
-PATIENCE = 60
+from polling import stranded
 
 
 def check():
@@ -17,17 +11,8 @@ def check():
         write(p.east, "t", ["first"])
         p.settle()
         p.lag()
-        members = []
-        for i in range(MEMBERS):
-            members.append(
-                Polling(p.clients, f"g{i}", lambda c: c.subscribe(["t"]), **{"auto.offset.reset": "earliest"})
-            )
-            time.sleep(0.1)
-        end = time.monotonic() + PATIENCE
-        while not all(member.seen for member in members) and time.monotonic() < end:
-            time.sleep(0.3)
-        stranded = [i for i, member in enumerate(members) if not member.seen]
-        need(not stranded, f"members {stranded} have read nothing")
+        late = stranded(p.clients, "t")
+        need(not late, f"members {late} have read nothing")
         return "every member reads"
 
 

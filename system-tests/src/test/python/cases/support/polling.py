@@ -73,3 +73,15 @@ def stored(servers, group, topic, partition=0):
 
     until(answers, f"the offsets of {group}")
     return offsets[0]
+
+
+def stranded(servers, topic, **settings):
+    """Starts 40 groups, and returns those that read nothing in a minute. One that is stranded waits for five."""
+    members, settings = [], {"auto.offset.reset": "earliest", **settings}
+    for i in range(40):
+        members.append(Polling(servers, f"{topic}{i}", lambda c: c.subscribe([topic]), **settings))
+        time.sleep(0.1)
+    end = time.monotonic() + 60
+    while not all(member.seen for member in members) and time.monotonic() < end:
+        time.sleep(0.3)
+    return [i for i, member in enumerate(members) if not member.seen]

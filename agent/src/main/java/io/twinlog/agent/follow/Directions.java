@@ -80,6 +80,17 @@ final class Directions {
                 : coordinators(request, request.body(FindCoordinatorRequest.class), link, peer);
     }
 
+    /** The same from a view that may be old. Null unless it has all that is asked for, so that no member loses a topic. */
+    @Nullable
+    AbstractResponse lastKnown(Request request, Link link, PeerLayout peer) {
+        AbstractResponse answer = peer.topicNames().isEmpty() ? null : answer(request, link, peer);
+        return answer == null
+                        || (answer instanceof MetadataResponse known
+                                && !known.errors().isEmpty())
+                ? null
+                : answer;
+    }
+
     static String listener(Request request) {
         return request.context().listenerName.value();
     }

@@ -31,6 +31,9 @@ import org.apache.kafka.network.Request;
 final class Dismissals {
     private static final String FRANZ_GO = "kgo";
     private static final long TIME_TO_MOVE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** Each of a new member's few look-ups may be kept waiting first. */
+    private static final long TIME_TO_JOIN_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private static final int MAX_CONNECTIONS = 100_000;
     private static final long SAME_VISIT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** The Java consumer repeats a refused Fetch with no pause. */
@@ -41,6 +44,7 @@ final class Dismissals {
     private final Recent<String, Long> refusedNanos = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Long> misledNanos = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Long> directedNanos = new Recent<>(MAX_CONNECTIONS);
+    private final Recent<String, Long> firstAskedNanos = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Boolean> strangers = new Recent<>(MAX_CONNECTIONS);
 
     Dismissals(Requests requests, Loop loop) {
@@ -57,6 +61,15 @@ final class Dismissals {
     /** Whether the connection may date from a time when this cluster served its clients. */
     boolean wasServed(Request request) {
         return strangers.get(request.context().connectionId) == null;
+    }
+
+    /** Notes a request for directions, and returns whether its connection has only just begun to make such. */
+    boolean isNew(Request request) {
+        Long first = firstAskedNanos.get(request.context().connectionId);
+        if (first == null) {
+            firstAskedNanos.put(request.context().connectionId, System.nanoTime());
+        }
+        return first == null || System.nanoTime() - first < TIME_TO_JOIN_NANOS;
     }
 
     /** Notes that a connection's client is given other brokers to try, and returns whether it was just before. */
