@@ -1,7 +1,7 @@
 # A new librdkafka member did not join while the line was cut
 
 IDs: none
-State: open, over SASL only
+State: fixed
 Found by: a model testing consumers and groups
 
 ## How it showed
@@ -15,18 +15,22 @@ librdkafka repeats a request twice, at the same broker. If that one fails, the m
 
 ## Fix
 
-A broker that can name no writer keeps librdkafka waiting at its greeting, so the client never takes it for usable.
-Over SASL, Kafka answers that greeting by itself. So the writer also leaves silent spares out of librdkafka's first answer, which names no topic.
+A broker that can name no writer keeps librdkafka waiting at its greeting, so the client does not take it for usable.
+That is too late for a connection that was greeted just before, and over SASL, Kafka answers the greeting by itself. So a standby answers a new librdkafka connection from its last view of the writer, if that has every topic asked for.
+While they cannot reach each other, both clusters leave the standby out of librdkafka's first answer, which names no topic.
 
-That was not enough over SASL: 2 of 40 members, and 4 of 60, were still stranded. The one that was traced had both bootstrap servers open, and the standby held its only request for the brokers, and then hung up.
-It sent its look-up on the writer's bootstrap connection, which it closed itself at the first list of brokers. Keeping the login waiting, like the greeting, should end that, and has not been tried.
+| Attempt | Stranded |
+|---|---|
+| The greeting, and the writer's first answer | 2 of 120 that started as the cut was noticed. Over SASL, 6 of 100 |
+| Also the last view, with the standby listed in it | Over SASL, 16 of 60. The writer's list lacked the standby, so the client closed that connection with its look-up on it |
 
-Answering from the standby's last view was not chosen: a running member would lose the partitions that are newer than that view.
+Left over: for the same reason, a member can be stranded if the writer notices the cut between its first two answers. That was read, and not seen.
 
 ## Test
 
-`cases/groups/start_behind_a_cut_line.py`. Over SASL, `log_in_behind_a_cut_line.py` is expected to fail.
+`cases/groups/start_behind_a_cut_line.py`, and `log_in_behind_a_cut_line.py` over SASL.
 
 ## Cost
 
 While the standby is silent, librdkafka forgets the spares at each look-up without topics, until its next one with topics. If the writer dies in between, it finds the standby through `bootstrap.servers`.
+A member that starts at the standby over SASL joins up to 6 s later, and may not see a partition that is newer than the cut until its next refresh.

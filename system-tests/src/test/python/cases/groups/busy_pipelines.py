@@ -1,6 +1,7 @@
 """Pipelines are at work on a poll while a failover loses earlier results, with their commits. Their members are dismissed,
 or kept because no commit had crossed. Each must go back, so that every order gets a result, and none from before it began.
-Two more are at work on lost orders, and commit those once they have joined again. Neither may skip a new order."""
+Two more are at work on lost orders, and commit those once they have joined again. Neither may skip a new order.
+One overruns max.poll.interval.ms, and so leaves its group before the failover."""
 
 from confluent_kafka import Consumer, KafkaException
 
@@ -26,7 +27,7 @@ def has_member(tool, group):
 
 def check():
     with pair("--combined") as p:
-        p.topics(orders=1, late=1, ahead=1, backlog=1, **dict.fromkeys(DISMISSED | KEPT, 1))
+        p.topics(orders=1, late=1, ahead=1, backlog=1, overdue=1, **dict.fromkeys(DISMISSED | KEPT, 1))
         old, orders = named("old", 0, 10), named("order", 10, 110)
         write(p.east, "orders", old)
         write(p.east, "late", named("kept", 0, 10))
@@ -70,6 +71,10 @@ def check():
             (group, "orders", 20) for group in DISMISSED
         ]:
             until(lambda: stored(p.west, group, topic) == offset, f"the commit of {group} on the standby")
+        overdue = Relay(p, "orders", "overdue", "consumer", "hasty")
+        overdue.work(2)
+        until(lambda: stored(p.west, "overdue", "orders") == 20, "the commit of overdue on the standby", 120)
+        dismissed.append(overdue)
         p.settle()
 
         p.lag()
@@ -80,6 +85,8 @@ def check():
             relay.work(3)
         for relay in [*dismissed, *kept]:
             until(lambda: sum(line.startswith("polled") for line in relay.lines) > 3 + 2 * (relay in dismissed), "work")
+        east = admin(p.east)
+        until(lambda: not has_member(east, "overdue"), "its poll is overdue")
         p.fail_over()
         new = named("new", 10, 110)
         write(p.west, "late", new)
@@ -97,7 +104,7 @@ def check():
         for relay in [*dismissed, *kept, ahead]:
             relay.reaches("committed 110")
 
-        results = {group: read(p.west, group) for group in [*DISMISSED, *KEPT, "backlog", "ahead"]}
+        results = {group: read(p.west, group) for group in [*DISMISSED, *KEPT, "backlog", "overdue", "ahead"]}
         wrong = {group: missing(new if group == "ahead" else orders, seen) for group, seen in results.items()}
         wrong["pool"] = missing(new, resume(p.west, "pool", "late"))
         wrong = {group: gone for group, gone in wrong.items() if gone}

@@ -17,9 +17,8 @@ def check():
         crossed(keys, "shop")
         p.lag()
         late = stranded(p.clients, "eu.pay", **keys.login("shop", PASSWORD))
-        need(len(late) < 40, "inconclusive: no member reads")
         need(not late, f"members {late} have read nothing")
         return "every member reads"
 
 
-main(check, known="have read nothing", race=True)
+main(check)

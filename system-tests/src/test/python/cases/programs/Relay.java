@@ -19,7 +19,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * The plain at-least-once loop: poll, work, write the results, wait for them, commit. It copies a topic to the one named
  * after its group, ten records at a time. Each line on standard input lets it finish the work on one poll.
  *
- * <p>Arguments: servers, topic, group, a group.protocol or "assign", and any of "listener", "seeks", "latest" and "no-epoch".
+ * <p>Arguments: servers, topic, group, a group.protocol or "assign", and any of "listener", "seeks", "latest", "hasty" and "no-epoch".
  */
 public class Relay {
     public static void main(String[] args) throws Exception {
@@ -36,6 +36,8 @@ public class Relay {
                         false,
                         "auto.offset.reset",
                         options.contains("latest") ? "latest" : "earliest",
+                        "max.poll.interval.ms",
+                        options.contains("hasty") ? 10_000 : 300_000,
                         "max.poll.records",
                         10),
                 new StringDeserializer(),

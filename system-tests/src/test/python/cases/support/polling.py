@@ -12,10 +12,10 @@ from lib import QUIET, committed, until, write
 class Polling(threading.Thread):
     """`begin` subscribes or assigns. It takes no record while `busy`, and becomes so at a value that starts with `busy_at`."""
 
-    def __init__(self, servers, group, begin, busy_at=None, **settings):
+    def __init__(self, servers, group, begin, busy_at=None, busy=False, **settings):
         super().__init__(daemon=True)
         self.consumer = Consumer({"bootstrap.servers": servers, "group.id": group, **QUIET, **settings})
-        self.seen, self.busy, self.busy_at = [], False, busy_at
+        self.seen, self.busy, self.busy_at = [], busy, busy_at
         self.ended, self.idle = set(), threading.Event()
         begin(self.consumer)
         self.start()

@@ -72,18 +72,23 @@ final class Directions {
     /** Null if only the writer itself can answer. */
     @Nullable
     AbstractResponse answer(Request request, Link link, PeerLayout peer) {
+        return answer(request, link, peer, true);
+    }
+
+    /** @param inTouch otherwise this cluster is listed as the writer lists a silent one, so that no broker changes its ID */
+    private @Nullable AbstractResponse answer(Request request, Link link, PeerLayout peer, boolean inTouch) {
         if (peer.brokers(listener(request)).isEmpty()) {
             return null;
         }
         return request.body() instanceof MetadataRequest metadata
-                ? metadata(request, metadata, link, peer)
+                ? metadata(request, metadata, link, peer, inTouch)
                 : coordinators(request, request.body(FindCoordinatorRequest.class), link, peer);
     }
 
     /** The same from a view that may be old. Null unless it has all that is asked for, so that no member loses a topic. */
     @Nullable
     AbstractResponse lastKnown(Request request, Link link, PeerLayout peer) {
-        AbstractResponse answer = peer.topicNames().isEmpty() ? null : answer(request, link, peer);
+        AbstractResponse answer = peer.topicNames().isEmpty() ? null : answer(request, link, peer, false);
         return answer == null
                         || (answer instanceof MetadataResponse known
                                 && !known.errors().isEmpty())
@@ -95,7 +100,8 @@ final class Directions {
         return request.context().listenerName.value();
     }
 
-    private @Nullable MetadataResponse metadata(Request request, MetadataRequest asked, Link link, PeerLayout peer) {
+    private @Nullable MetadataResponse metadata(
+            Request request, MetadataRequest asked, Link link, PeerLayout peer, boolean inTouch) {
         List<MetadataResponseTopic> topics = topics(request, asked, peer);
         boolean deferred = deferRefusals(link, topics);
         // With equal node IDs, a client goes on asking over the socket that it has.
@@ -119,7 +125,7 @@ final class Directions {
             BrokerLists.addSpares(
                     request,
                     response,
-                    new BrokerLists.Others(own, true, clusterId, link.spec().peerClusterId()));
+                    new BrokerLists.Others(own, inTouch, clusterId, link.spec().peerClusterId()));
         }
         return response;
     }

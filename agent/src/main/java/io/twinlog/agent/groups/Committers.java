@@ -51,9 +51,13 @@ final class Committers {
         }
     }
 
-    boolean isUpToDate(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
+    boolean hasRead(Link link, String connection, CommitRequest request) {
         String reader = request.transactional() ? ANY_CONNECTION : connection;
-        if (informed.get(Committer.of(link, request.group(), reader)) != null) {
+        return informed.get(Committer.of(link, request.group(), reader)) != null;
+    }
+
+    boolean isUpToDate(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
+        if (hasRead(link, connection, request)) {
             return true;
         }
         // A consumer that finds the truncation goes back to the cut.

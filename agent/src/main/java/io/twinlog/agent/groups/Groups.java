@@ -12,9 +12,11 @@ import io.twinlog.core.call.Steps.Coordinated;
 import io.twinlog.core.call.Steps.FlushCommits;
 import io.twinlog.core.call.Steps.ReconcileGroups;
 import io.twinlog.core.call.Steps.SettleGroups;
+import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.ReleaseOffsets;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +47,7 @@ public final class Groups implements Component {
     private static final long SHARE_WAIT_MILLIS = 1000;
     private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
     private static final Duration RESET_PAUSE = Duration.ofSeconds(1);
+    private static final Duration RENEWAL_PAUSE = Duration.ofSeconds(1);
     private static final Duration HELD_PAUSE = Duration.ofSeconds(1);
     private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
     private static final long RECONCILE_POLL_MILLIS = 10;
@@ -112,6 +115,7 @@ public final class Groups implements Component {
                 .repeat("share-groups", SHARE_PAUSE, () -> broker.links().forEach(this::syncShareGroups));
         // For a coordinator that was not loaded when its link was deleted.
         broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
+        broker.threads().repeat("absent-members", RENEWAL_PAUSE, this::keepAbsentMembers);
         broker.threads().repeat("owed-resets", RESET_PAUSE, resets::expire);
         broker.threads().repeat("outdated-notes", LEFTOVER_PAUSE, this::sweepNotes);
         broker.threads()
@@ -121,6 +125,20 @@ public final class Groups implements Component {
                         () -> keepers.values().stream()
                                 .filter(keeper -> !keeper.heldPipelines().isEmpty())
                                 .forEach(Keeper::lookUpHeldPipelines));
+    }
+
+    /** After a handover they wait at the other cluster, and this one may yet take the link back. */
+    private void keepAbsentMembers() {
+        broker.links().stream()
+                .filter(link -> link.state().justHandedOver() || link.phase() == Phase.PROMOTING)
+                .flatMap(link -> keepersOf(link).values().stream())
+                .forEach(keeper -> keeper.coordinator().ask(shard -> {
+                    for (String name : shard.access() == GroupAccess.CLOSED ? shard.names() : List.<String>of()) {
+                        Memberships.ids(shard.group(name))
+                                .forEach(id -> shard.sessions().renew(shard.group(name), id));
+                    }
+                    return Done.DONE;
+                }));
     }
 
     /** A coordinator that fails is swept the next time. */

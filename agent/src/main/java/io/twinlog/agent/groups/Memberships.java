@@ -75,6 +75,10 @@ final class Memberships {
                 : group instanceof StreamsGroup streams && streams.hasMember(memberId);
     }
 
+    static List<String> ids(@Nullable Group group) {
+        return members(group).map(Member::id).toList();
+    }
+
     /** The members that have that client ID. */
     static List<String> idsOf(@Nullable Group group, String clientId) {
         return members(group)

@@ -82,10 +82,23 @@ final class Returns {
             return false;
         }
         // A new epoch is weaker proof, since a member can read on before it hears of its dismissal.
-        return !(takesPartitionsInBackground(client)
-                && request.byMember()
-                && request.entries().stream()
-                        .anyMatch(entry -> EpochBands.bandOf(entry.position().leaderEpoch()) >= failover.generation()));
+        return !(takesPartitionsInBackground(client) && request.byMember() && hasNewEpoch(request, failover));
+    }
+
+    /** A Java member whose poll is overdue leaves by itself, so it is never heard here. It still commits, under its ID. */
+    static boolean leftUnheard(Shard shard, RequestContext client, CommitRequest request) {
+        GroupMark.Failover failover = shard.failover();
+        return failover != null
+                && SequenceGaps.isJava(client)
+                && !request.byMember()
+                && !request.memberId().isEmpty()
+                && !Memberships.knows(shard.group(request.group()), request.memberId())
+                && !hasNewEpoch(request, failover);
+    }
+
+    private static boolean hasNewEpoch(CommitRequest request, GroupMark.Failover failover) {
+        return request.entries().stream()
+                .anyMatch(entry -> EpochBands.bandOf(entry.position().leaderEpoch()) >= failover.generation());
     }
 
     /** Java does before 4.3, if it has no listener. */

@@ -49,7 +49,9 @@ final class StaleCommits {
     /** Throws to refuse the whole request. */
     void judge(Shard shard, RequestContext client, CommitRequest request) {
         String connection = client.connectionId;
-        if (Returns.mayBeOldWork(shard, client, request)) {
+        if (Returns.mayBeOldWork(shard, client, request)
+                || (Returns.leftUnheard(shard, client, request)
+                        && !committers.hasRead(shard.link(), connection, request))) {
             LOG.info(
                     "Refused group {} a commit of member {}, which has not polled since a failover dismissed it",
                     request.group(),

@@ -19,6 +19,7 @@ import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -276,14 +277,17 @@ final class Starts {
         return CompletableFuture.allOf(byLeader.entrySet().stream()
                 .map(led -> broker.network()
                         .call(new Address.Broker(led.getKey()), new Resets.FindStableEnds(led.getValue()), TIMEOUT)
-                        .thenCompose(found -> coordinator.submit(storing(needs, found.ends())))
-                        .exceptionally(silent -> Done.DONE))
+                        .handle((found, silent) -> silent == null ? found.ends() : List.<End>of())
+                        .thenCompose(ends -> coordinator.submit(storing(needs, ends))))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
     private static Coordinator.Operation<Done> storing(Needs needs, List<End> ends) {
         return (shard, records) -> {
             boolean open = shard.takesNotes() && shard.link().generation() == needs.generation();
+            if (!open && shard.link().phase() != Phase.DEPOSED) {
+                throw new NoAnswer("the member's start would not cross with it");
+            }
             for (End end : open ? ends : List.<End>of()) {
                 Note note = Objects.requireNonNull(needs.unnoted().get(end.partition()));
                 if (isUnnoted(shard, note)) {

@@ -135,6 +135,13 @@ public final class GroupLedger<R> {
         return !decided.isEmpty() || !heldBack.isEmpty() || !withheld.isEmpty();
     }
 
+    /** Whether a transaction has committed an offset there that does not count yet. */
+    public boolean hasWaiting(String group, Slot slot) {
+        Key key = new Key(group, slot);
+        return overflowed
+                || waiting().anyMatch(transaction -> transaction.offsets().containsKey(key));
+    }
+
     /** The groups whose offsets have changed since the last call. */
     public Set<String> takeChanged() {
         Set<String> taken = changed;

@@ -33,6 +33,10 @@ public final class WaitingCommits {
         commits.add(new Waiting(commit, inLog));
     }
 
+    public boolean has(String group, Slot slot) {
+        return waiting.containsKey(new Key(group, slot));
+    }
+
     public void delete(String group, Slot slot) {
         waiting.remove(new Key(group, slot));
     }
