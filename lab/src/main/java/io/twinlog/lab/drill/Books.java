@@ -10,8 +10,10 @@ import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Event;
 import io.twinlog.lab.drill.record.Event.Accounted;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
+import io.twinlog.lab.drill.record.Event.LeftOut;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Replayed;
 import io.twinlog.lab.drill.record.Recorder;
@@ -19,6 +21,7 @@ import io.twinlog.lab.sandbox.CommandRun;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -75,6 +78,7 @@ record Books(Layout layout, Workspace workspace, Operator.Commands commands) {
     /** Replays all that each of these clusters holds, in turn. The load must have stopped. */
     void replay(List<Site> holders, String writer) {
         boolean whole = true;
+        List<Event> events = new ArrayList<>();
         for (Site site : holders) {
             CommandRun run = commands.run(
                     site,
@@ -89,10 +93,13 @@ record Books(Layout layout, Workspace workspace, Operator.Commands commands) {
                         "The replay from " + site + " failed: " + run.stderr().strip());
             }
             workspace.save(workspace.dir().resolve("reports").resolve("replay-" + site + ".json"), run.stdout());
-            whole &= run.exitCode() == 0 && run.json().path("left_out").isEmpty();
+            run.json()
+                    .path("left_out")
+                    .forEach(one -> events.add(new LeftOut(one.path("producer").asText())));
+            whole &= run.exitCode() == 0 && events.isEmpty();
         }
-        Replayed outcome = new Replayed(whole);
-        record(workspace.books("replay"), recorder -> recorder.accept(outcome));
+        events.add(new Replayed(whole));
+        record(workspace.books("replay"), events::forEach);
     }
 
     private List<JsonNode> entries(CommandRun run) {

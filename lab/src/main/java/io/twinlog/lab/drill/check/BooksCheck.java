@@ -11,6 +11,7 @@ import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Accounted;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Keyed;
+import io.twinlog.lab.drill.record.Event.LeftOut;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Replayed;
@@ -25,13 +26,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** P6: {@code lost} names exactly what a failover took, and a replay puts each such record back once. */
 final class BooksCheck implements Check {
+    private static final Pattern DAMAGE = Pattern.compile("power|may have committed");
+
     private final Evidence evidence;
     private final List<Accounted> accounts;
     private final Optional<Replayed> replay;
+    private final Set<String> leftOut;
     private final LongAdder listed = new LongAdder();
     private final LongAdder replayed = new LongAdder();
 
@@ -42,6 +47,7 @@ final class BooksCheck implements Check {
         this.evidence = evidence;
         accounts = evidence.general(Accounted.class).toList();
         replay = evidence.general(Replayed.class).findAny();
+        leftOut = evidence.general(LeftOut.class).map(LeftOut::producer).collect(Collectors.toSet());
     }
 
     @Override
@@ -85,10 +91,17 @@ final class BooksCheck implements Check {
         }
         if (named.contains(sent.id())
                 && !copies.contains(sent.id())
-                && replay.filter(run -> run.whole() || (knowable && sent.transaction() == 0))
+                && replay.filter(run -> run.whole() || (knowable && !mayBeLeftOut(sent)))
                         .isPresent()) {
             partition.report(Rule.REPLAYED_ONCE, lost + ", and the replay did not put it back");
         }
+    }
+
+    /** A transaction's part in the compacted topic may be doubtful, which the replay counts without naming its producer. */
+    private boolean mayBeLeftOut(Sent sent) {
+        return sent.transaction() != 0
+                && (evidence.layout().profile().compacted()
+                        || leftOut.contains(evidence.layout().kafkaName(Client.ownerOf(sent.id()))));
     }
 
     /** The account itself says that this producer's open records may have committed. */
@@ -204,16 +217,22 @@ final class BooksCheck implements Check {
         boolean damaged = profile.faultsInFlips()
                 || evidence.timeline().faults().stream().anyMatch(fault -> fault.unclean() || fault.lostFrom() != null)
                 || profile.steps().contains(Step.FAULT);
-        if (!forgets && !damaged) {
+        if (!damaged) {
+            // A deletion explains neither a loss of power nor a commit whose outcome is unknown.
             accounts.stream()
-                    .filter(account -> !account.unknown().isEmpty())
+                    .filter(account -> forgets
+                            ? DAMAGE.matcher(account.unknown()).find()
+                            : !account.unknown().isEmpty())
                     .forEach(account -> evidence.findings()
                             .add(
                                     Rule.LOSS_ACCOUNTED,
                                     "lost is incomplete with nothing to explain it: " + account.unknown()));
-            replay.filter(run -> !run.whole())
-                    .ifPresent(run -> evidence.findings()
-                            .add(Rule.REPLAYED_ONCE, "the replay left records out with nothing to explain it"));
+            if (forgets
+                    ? !leftOut.isEmpty() && !profile.compacted() && !profile.shortRetention()
+                    : replay.filter(run -> !run.whole()).isPresent()) {
+                evidence.findings()
+                        .add(Rule.REPLAYED_ONCE, "the replay left records out with nothing to explain it: " + leftOut);
+            }
         }
         replayedParts.forEach((transaction, parts) -> {
             Ended end = evidence.ended().get(transaction);

@@ -28,6 +28,9 @@ final class Deleter extends Worker {
     private static final long PAUSE_MS = 200;
     private static final int TIMEOUT_MS = 1_000;
 
+    /** More than a writer that is cut off still takes, so that the deletions which a failover undoes lie below its cut. */
+    private static final int KEPT = 25;
+
     private final List<TopicPartition> partitions;
     private final Map<TopicPartition, Long> deletedBelow = new HashMap<>();
 
@@ -88,7 +91,7 @@ final class Deleter extends Worker {
         return offsets;
     }
 
-    /** Empties every other partition, and takes the older half of the rest. */
+    /** Empties every other partition, and leaves the rest their latest records. */
     private void delete(Admin admin, Map<TopicPartition, Long> starts, Map<TopicPartition, Long> ends) {
         Map<TopicPartition, RecordsToDelete> orders = new HashMap<>();
         ends.forEach((partition, end) -> {
@@ -96,7 +99,8 @@ final class Deleter extends Worker {
             if (start != null && partition.topic().equals(stage.layout.trimmedTopic()) && !spared.contains(partition)) {
                 orders.put(
                         partition,
-                        RecordsToDelete.beforeOffset(partition.partition() % 2 == 0 ? end : (start + end) / 2));
+                        RecordsToDelete.beforeOffset(
+                                partition.partition() % 2 == 0 ? end : Math.max(start, end - KEPT)));
             }
         });
         long sentUs = Clock.nowUs();

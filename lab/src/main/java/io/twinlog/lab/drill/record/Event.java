@@ -102,6 +102,9 @@ public sealed interface Event {
     /** The replays have run. Unless they are whole, one said that it left records out. */
     record Replayed(boolean whole) implements Event {}
 
+    /** A replay said that it left out a transaction of this producer. */
+    record LeftOut(String producer) implements Event {}
+
     /**
      * The records below an offset may be deleted from {@code sentUs} on.
      *

@@ -11,6 +11,7 @@ import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Keyed;
+import io.twinlog.lab.drill.record.Event.LeftOut;
 import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.record.Event.OutOfRange;
 import io.twinlog.lab.drill.record.Event.Outcome;
@@ -82,6 +83,9 @@ final class EventCodec {
             writeText(out, e.unknown());
         } else if (event instanceof Replayed e) {
             write(out, 'Y', e.whole() ? 1 : 0);
+        } else if (event instanceof LeftOut e) {
+            write(out, 'L');
+            writeText(out, e.producer());
         } else if (event instanceof Deletable e) {
             write(out, 'E', e.index(), e.before(), e.answered() ? 1 : 0, e.sentUs());
         } else if (event instanceof Started e) {
@@ -152,6 +156,7 @@ final class EventCodec {
                 yield new Accounted((int) f[0], f[1], f[2], in.readUTF());
             }
             case 'Y' -> new Replayed(readVarlong(in) == 1);
+            case 'L' -> new LeftOut(in.readUTF());
             case 'E' -> {
                 long[] f = fields(in, 4);
                 yield new Deletable((int) f[0], f[1], f[2] == 1, f[3]);

@@ -10,15 +10,19 @@ import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Accounted;
+import io.twinlog.lab.drill.record.Event.Deletable;
 import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.LeftOut;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Replayed;
 import io.twinlog.lab.drill.record.Event.Sent;
+import io.twinlog.lab.drill.record.Event.Started;
 import io.twinlog.lab.drill.record.Timeline.Fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The story's lost records are listed at second 66, and replayed at the end. */
@@ -67,6 +71,20 @@ class BooksCheckTest {
         answer(39.5, "[doubtful]");
         story.assertBroken(Rule.LOSS_ACCOUNTED, "nothing to explain it");
         story.assertBroken(Rule.LOSS_ACCOUNTED, "window begins later");
+    }
+
+    @Test
+    void deletionsExplainDoubtsButNoLossOfPowerAndNoTransactionThatIsLeftOut() throws IOException {
+        story.changeProfile("deletions = true");
+        IntStream.range(0, story.layout.shortLived().size())
+                .forEach(index ->
+                        story.events.addAll(List.of(new Deletable(index, 1, true, 1), new Started(index, 1, 2, 3))));
+        answer(38.5, "[doubtful]");
+        story.assertPasses();
+        answer(38.5, "[as in a power failure]");
+        story.events.add(new LeftOut("drill-transactor-0"));
+        story.assertBroken(Rule.LOSS_ACCOUNTED, "nothing to explain it");
+        story.assertBroken(Rule.REPLAYED_ONCE, "drill-transactor-0");
     }
 
     @Test
