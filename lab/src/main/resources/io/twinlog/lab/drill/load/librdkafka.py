@@ -12,6 +12,7 @@ A transactor is given a topic to read, and then a producer's lines. At each "com
 and the error.
 """
 
+import os
 import sys
 import threading
 import time
@@ -152,7 +153,15 @@ def consume(settings: Settings) -> None:
             commit_at = time.monotonic() + COMMIT_S
 
 
+def end_with(parent: int) -> None:
+    """A client that outlived a killed drill would create its topics in the next one's clusters."""
+    while os.getppid() == parent:
+        time.sleep(POLL_S)
+    os._exit(1)
+
+
 if __name__ == "__main__":
+    threading.Thread(target=end_with, args=[os.getppid()], daemon=True).start()
     given: Settings = dict(argument.split("=", 1) for argument in sys.argv[2:])
     roles = {"producer": produce, "consumer": consume, "transactor": transact}
     roles[sys.argv[1]]({**given, "log_level": 0, "error_cb": on_error})
