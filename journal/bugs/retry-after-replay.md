@@ -21,7 +21,7 @@ A producer with a longer timeout can still do it. To stop that, the writer would
 
 ## Test
 
-`cases/replay/fates.py` sees that it waits and writes nothing. The whole wait is too long for CI.
+`cases/replay/fates.py` sees that it waits and writes nothing. With a shorter `twinlog.replay.wait.ms` it also sees the wait end, and a retry that came meanwhile left out.
 
 ## Cost
 

@@ -7,9 +7,13 @@
 - `fresh` never crossed. It is made on the new writer and replayed, and then deleted and made again: no second replay.
 - `strict` refuses old timestamps, and `zone`, which sorts after it, must come back all the same.
 
-Without the operator's word, a replay waits for the producers' retries. It refuses a writer that is not the link's.
+Without the operator's word, a replay waits for the producers' retries, and leaves out those that came meanwhile
+(`late`). It refuses a writer that is not the link's.
 """
 
+import json
+import os
+import signal
 import subprocess
 import time
 from collections import Counter
@@ -45,15 +49,39 @@ def make(client, topic):
     client.create_topics([NewTopic(topic, 1, 1)])[topic].result(30)
 
 
+def without_the_word(p, topic, options=""):
+    args = [word for word in replay_args(p, "east", "west", "--topic", topic, "--json") if word != "--producers-done"]
+    pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    return subprocess.Popen([TWINLOG, *args], env={**os.environ, "TWINLOG_OPTS": options}, text=True, **pipes)
+
+
+def wait_announced(running):
+    return next((line for line in running.stderr if "--producers-done" in line), "")
+
+
 def first_words(p):
     """What a replay says first when it is not told that the producers are done. It must write nothing meanwhile."""
-    args = [word for word in replay_args(p, "east", "west", "--topic", "zone") if word != "--producers-done"]
-    with subprocess.Popen(
-        [TWINLOG, *args], stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
-    ) as waiting:
-        words = next((line for line in waiting.stderr if "--producers-done" in line), "")
+    with without_the_word(p, "zone") as waiting:
+        words = wait_announced(waiting)
         waiting.kill()
     return words
+
+
+def retried_during_the_wait(p, failed_over, retries):
+    """The exit status, and how many were replayed and resent, of a replay whose wait ends in 20 s."""
+    wait_ms = int((time.time() - failed_over + 20) * 1000)
+    with without_the_word(p, "late", f"-Dtwinlog.replay.wait.ms={wait_ms}") as waiting:
+        need(wait_announced(waiting), "inconclusive: the replay did not wait")
+        waiting.send_signal(signal.SIGSTOP)
+        try:
+            send(p.west, "late", retries)
+        finally:
+            waiting.send_signal(signal.SIGCONT)
+        try:
+            (row,) = json.loads(waiting.communicate(timeout=90)[0])["ranges"]
+        finally:
+            waiting.kill()
+    return waiting.returncode, row["replayed"], row["resent"]
 
 
 def check():
@@ -65,6 +93,7 @@ def check():
             "expired": {},
             "strict": {"message.timestamp.before.max.ms": "10000"},
             "zone": {},
+            "late": {},
         }.items():
             create(p, topic, settings=settings)
         settle(p, "west")
@@ -84,6 +113,9 @@ def check():
         write(p.east, "strict", named("p", 0, 30))
         too_old = time.time() + 11
         write(p.east, "zone", named("p", 0, 40))
+        late = [{"value": value, "timestamp": now} for value in named("p", 0, 20)]
+        send(p.east, "late", late)
+        failed_over = time.time()
         fail_over(p, "east")
         for topic, records in repeated.items():
             send(p.west, topic, records)
@@ -100,11 +132,13 @@ def check():
 
         code, report = lost(p, "west")
         expect("lost's exit status", code, 1)
-        expect("gone", report["topics"], {"fares": 100, "fresh": 50, "strict": 30, "zone": 40})
+        expect("gone", report["topics"], {"fares": 100, "fresh": 50, "late": 20, "strict": 30, "zone": 40})
         expect("resent and doubtful", (report["resent"], report.get("doubtful")), (3000, 30))
         expect("named as doubtful", "expired-0, tolls-0" in str(report["unknown"]).replace(" and ", ", "), True)
         expect("a replay without the word", first_words(p).startswith("Waiting"), True)
         expect("written before the retries' end", len(values(p.west, "zone")), 0)
+        expect("after the wait", retried_during_the_wait(p, failed_over, late[:5]), (0, 15, 5))
+        expect("each once", values(p.west, "late"), [record["value"] for record in late])
 
         time.sleep(max(0, too_old - time.time()))
         code, document = answer(*replay_args(p, "east", "west", "--all"))

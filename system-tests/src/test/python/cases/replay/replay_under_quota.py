@@ -53,7 +53,8 @@ def check():
             )
         before = interrupted(p)
         code, done = replay(p, "east", "west", "--topic", "t")
-        need(code == 0, f"the replay gives {done}")
+        counts = (code, done.get("replayed", 0), done.get("replayed_before", 0)) if code == 0 else code
+        need(counts == (0, len(RECORDS) - before, before), f"after {before} records the replay gives {done}")
         need(values(p.west, "t") == RECORDS, "the writer does not have each record once and in order")
         return f"all are replayed once, {before} of them before the signal"
 

@@ -33,7 +33,7 @@ final class Replayer {
     private static final long TRANSACTION_BYTES_A_ROUND = 128 << 20;
 
     /** For how long a producer retries by default: librdkafka's five minutes, and its last request's one. */
-    private static final long RETRY_WINDOW_MS = TimeUnit.MINUTES.toMillis(6);
+    private static final long RETRY_WINDOW_MS = Long.getLong("twinlog.replay.wait.ms", TimeUnit.MINUTES.toMillis(6));
 
     final ReplayTally tally = new ReplayTally();
     private final Holdings holder;
