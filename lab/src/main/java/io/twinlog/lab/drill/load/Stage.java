@@ -7,10 +7,12 @@ import io.twinlog.lab.drill.record.Event;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Read;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -27,6 +29,8 @@ final class Stage {
             3_000,
             "metadata.recovery.rebootstrap.trigger.ms",
             2_000);
+
+    private static final int CALLS_NAMED = 10;
 
     final Layout layout;
     final Bootstraps addresses;
@@ -95,7 +99,11 @@ final class Stage {
         while (root.getCause() != null) {
             root = root.getCause();
         }
-        events.accept(
-                new Failed(client, root == error ? error.toString() : error + ", caused by " + root, Clock.nowUs()));
+        String calls = Arrays.stream(error.getStackTrace())
+                .limit(CALLS_NAMED)
+                .map(StackTraceElement::getMethodName)
+                .collect(Collectors.joining(" < "));
+        events.accept(new Failed(
+                client, error + (root == error ? "" : ", caused by " + root) + ", in " + calls, Clock.nowUs()));
     }
 }

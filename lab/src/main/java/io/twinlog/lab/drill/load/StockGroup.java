@@ -114,9 +114,9 @@ final class StockGroup extends Worker {
         try {
             return drain.poll();
         } catch (NoOffsetForPartitionException e) {
-            consumer.seekToBeginning(e.partitions());
+            unlessLost(() -> consumer.seekToBeginning(e.partitions()));
         } catch (OffsetOutOfRangeException e) {
-            Resets.reposition(stage, client, consumer, e);
+            unlessLost(() -> Resets.reposition(stage, client, consumer, e));
         }
         return ConsumerRecords.empty();
     }
@@ -137,11 +137,17 @@ final class StockGroup extends Worker {
         long turn = Clock.nowUs() / PAUSE_US;
         var paused = consumer.assignment().stream()
                 .collect(Collectors.partitioningBy(one -> stage.producing && (one.partition() + turn) % 2 == 0));
-        try {
+        unlessLost(() -> {
             consumer.pause(paused.get(true));
             consumer.resume(paused.get(false));
+        });
+    }
+
+    /** On the consumer protocol another thread takes partitions away, also just after a call has named them. */
+    private static void unlessLost(Runnable call) {
+        try {
+            call.run();
         } catch (IllegalStateException e) {
-            // On the consumer protocol another thread takes partitions away. Anything else is an error.
             if (!String.valueOf(e.getMessage()).startsWith("No current assignment")) {
                 throw e;
             }

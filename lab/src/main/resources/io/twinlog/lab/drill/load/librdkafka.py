@@ -12,6 +12,7 @@ A transactor is given a topic to read, and then a producer's lines. At each "com
 and the error.
 """
 
+import logging
 import os
 import sys
 import threading
@@ -164,4 +165,6 @@ if __name__ == "__main__":
     threading.Thread(target=end_with, args=[os.getppid()], daemon=True).start()
     given: Settings = dict(argument.split("=", 1) for argument in sys.argv[2:])
     roles = {"producer": produce, "consumer": consume, "transactor": transact}
-    roles[sys.argv[1]]({**given, "log_level": 0, "error_cb": on_error})
+    # A fatal error is logged at any level, and is reported apart from that.
+    logging.disable()
+    roles[sys.argv[1]]({**given, "logger": logging.getLogger(), "log_level": 0, "error_cb": on_error})
