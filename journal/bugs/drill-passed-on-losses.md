@@ -1,0 +1,43 @@
+# The drill passed while 0.3.0 lost acknowledged records
+
+IDs: none
+State: fixed
+Found by: a model comparing testers' finds with the drill
+
+## Cause
+
+It had no librdkafka, no deletions and no `latest` groups, and never ran `lost` or a replay.
+
+## Fix
+
+It has them, with the rules `head-kept`, `loss-accounted` and `replayed-once`, and a minute for each transactional producer to commit after a flip.
+The first deleter took half of each log. Its lost deletions then lay beyond the cut, and 0.3.0 kept every head; now some partitions keep 25 records.
+
+Left out: writes with `acks=1`, and a failover after a replay, which `cases/replay/replays_across_failovers.py` has.
+
+## Test
+
+`HeadCheckTest`, `BooksCheckTest` and `LatestGroupTest` plant violations. These are the runs of `main-job`, on 32 cores at a load of 100 to 200:
+
+| Build | Seed | Result |
+|---|---|---|
+| 0.3.0, first deleter | 1 | `no-record-skipped`, 19 times, by `latest` groups |
+| 0.3.0 | 1 | Three of four librdkafka transactors hung at the failover |
+| 0.3.0, without librdkafka | 1 | `head-kept` twice at the failback, `no-record-skipped` 18 times, `loss-accounted` (a power failure that never was) and `replayed-once` (six producers left out) |
+| Fixed, first deleter | 7101 | Passed: 9,102 records lost, listed and replayed |
+| Fixed | 7102 | No start: the standby's controller stalled for 10 s, and `link create` gave up |
+| Fixed | 7103 | No start: a topic existed already, probably made by clients of a killed drill. They now end with it |
+| Fixed | 7102 | **Failed** `no-fatal-error` twice, and no rule on records. See below |
+| Fixed | 7103 | Passed |
+
+No run showed 0.3.0's [overtaking batches](overtaking-batches.md).
+
+Of 7102's errors, one was librdkafka's log line for a commit in doubt, which the drill had already excused. The other was "No current assignment" (K85) in a member
+that does not pause, at its dismissal. It came from `poll` or from the drill's `seek` after a truncation; the record does not say which. The `seek` is now allowed that, and errors name their calls.
+
+An earlier, smaller run at a load of 500 fell behind its rate, and showed two mistakes in the new rules. A `latest` group begins between its first metadata and its first
+record, not at that record. librdkafka may hand out a partition's first record a minute after its dismissal, behind other partitions' backlog.
+
+## Cost
+
+`smoke` ends with a replay. It verifies and exports side by side, which should make up for that; it was not timed on a quiet machine.
