@@ -89,9 +89,10 @@ class RunbooksIT {
         assertThat(dir.resolve("failover-report.json")).content().contains("\"cut_offset\":101");
 
         sandbox.start(EAST);
-        // The replay would wait six minutes for producers that have all been closed.
+        // As typed, the replay would wait six minutes for producers that have all been closed.
         notYetRun.computeIfPresent(
-                "Failback", (name, script) -> "export TWINLOG_OPTS=-Dtwinlog.replay.wait.ms=1000\n" + script);
+                "Failback",
+                (name, script) -> script.replace("quarantine replay", "quarantine replay --producers-done"));
         run("Failback");
         assertThat(Files.readAllLines(dir.resolve("lost.jsonl"))).hasSize(5);
         assertThat(sandbox.twinlog(WEST, "lost").path("replayed").asInt()).isEqualTo(5);
