@@ -34,24 +34,34 @@ public class UpgradeLoad {
     }
 
     static KafkaConsumer<String, String> consumer(String group, String protocol) {
-        Properties all = with("group.id", group, "group.protocol", protocol, "auto.offset.reset", "earliest",
-                "enable.auto.commit", "false", "isolation.level", "read_committed");
+        Properties all = with(
+                "group.id",
+                group,
+                "group.protocol",
+                protocol,
+                "auto.offset.reset",
+                "earliest",
+                "enable.auto.commit",
+                "false",
+                "isolation.level",
+                "read_committed");
         return new KafkaConsumer<>(all, new StringDeserializer(), new StringDeserializer());
     }
 
     /** An exception that escapes is fatal to the client, which is then made anew. */
     static void keep(String name, Work work) {
         new Thread(() -> {
-            while (true) {
-                try {
-                    work.run();
-                    return;
-                } catch (Exception e) {
-                    log("FATAL", name, e, e.getCause());
-                    e.printStackTrace();
-                }
-            }
-        }).start();
+                    while (true) {
+                        try {
+                            work.run();
+                            return;
+                        } catch (Exception e) {
+                            log("FATAL", name, e, e.getCause());
+                            e.printStackTrace();
+                        }
+                    }
+                })
+                .start();
     }
 
     static void plain(int partition) throws Exception {
@@ -75,7 +85,8 @@ public class UpgradeLoad {
                     p.beginTransaction();
                     p.send(new ProducerRecord<>("ta", i % 3, value, value)).get();
                     Thread.sleep(100);
-                    p.send(new ProducerRecord<>("tb", (i + 1) % 3, value, value)).get();
+                    p.send(new ProducerRecord<>("tb", (i + 1) % 3, value, value))
+                            .get();
                     if (i % 7 == 6) {
                         p.abortTransaction();
                         log("ABORTED", value);
@@ -108,7 +119,8 @@ public class UpgradeLoad {
     }
 
     static void pipe(String group, String protocol) {
-        try (var c = consumer(group, protocol); var p = producer("transactional.id", group)) {
+        try (var c = consumer(group, protocol);
+                var p = producer("transactional.id", group)) {
             p.initTransactions();
             c.subscribe(List.of("plain"));
             while (true) {
@@ -161,9 +173,12 @@ public class UpgradeLoad {
                     open.put(w[1], p);
                     p.initTransactions();
                     p.beginTransaction();
-                    p.send(new ProducerRecord<>("long", 0, null, w[1] + "-first")).get();
+                    p.send(new ProducerRecord<>("long", 0, null, w[1] + "-first"))
+                            .get();
                 } else {
-                    open.get(w[1]).send(new ProducerRecord<>("long", 1, null, w[1] + "-second")).get();
+                    open.get(w[1])
+                            .send(new ProducerRecord<>("long", 1, null, w[1] + "-second"))
+                            .get();
                     open.get(w[1]).commitTransaction();
                 }
                 log("ANSWER", "ok");
