@@ -14,7 +14,7 @@ Each needs a program or a fault that the sandbox lacks, or was never written.
 
 ## Fix
 
-In part. `FranzGoIT` speaks in that library's name, and `FollowingScopeIT` sends every request type. A model testing the core ran automatic failovers, replays and two links under random load, outside the suite. The rest has no check yet.
+In part. `FranzGoIT` speaks in that library's name, and `FollowingScopeIT` sends every request type. A model testing the core ran two links and losses of power under random load, outside the suite. The rest has no check yet.
 
 ## Test
 
