@@ -1,6 +1,6 @@
 # A short offsets shadow opened, and pipelines repeated results
 
-IDs: core-3
+IDs: core-3, brk-2
 State: fixed
 Found by: a model testing logs and transactions
 
@@ -15,8 +15,10 @@ Only the link's own partitions stayed closed when they were short of the point. 
 ## Fix
 
 The newer offset wins. Where both logs lost the tail, the offset is on no disk of the standby, and the coordinator cannot tell which case it is in.
-So a failover notes each group of that shadow which may be a pipeline, and refuses its commits in transactions until a plain commit sets its offsets (`HeldPipelines`).
+So a failover notes each group of that shadow, and refuses its commits in transactions until a plain commit sets its offsets (`HeldPipelines`).
 A tail that the writer itself dropped does not count, by the rule that the link's own partitions follow (`LostMarks`).
+
+The first version spared a group whose surviving offsets were plain commits. But a switchover or a reset leaves a pipeline so, and 40 of 40 results were made twice (brk-2, found by a model testing the fix).
 
 Left over: a group whose every record was in the lost tail is not known, and starts anew. Stopping it would stop every new pipeline of that coordinator.
 
@@ -26,4 +28,4 @@ Left over: a group whose every record was in the lost tail is not known, and sta
 
 ## Cost
 
-A pipeline that had lost nothing is stopped too, if it shares the shadow's partition. So it is if that partition's high watermark is over 10 s late at the failover.
+A pipeline that had lost nothing is stopped too, if it shares the shadow's partition. So it is if that partition's high watermark is over 10 s late at the failover. `check` also names plain groups there, until their next commit.

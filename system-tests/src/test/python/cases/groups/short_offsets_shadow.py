@@ -1,6 +1,7 @@
 """Two exactly-once pipelines have handled their inputs, and the recovery point covers them. The standby then loses the
 tail of its offsets shadow, as at a loss of power, and the writer dies. The coordinator of "a" still has the last offset, and
-that of "b" has lost it too. Each input must keep its one result, so "b" is stopped until its offset is set."""
+that of "b" has lost it too. Each input must keep its one result, so "b" is stopped until its offset is set. So is
+"c", of which only a plain commit is left, as after a switchover."""
 
 import glob
 import os
@@ -8,9 +9,11 @@ import os
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
 
 from lib import QUIET, admin, attempt, main, named, need, pair, read, until, write
+from logs import commit
 from polling import stored
 
 INPUTS = 40
+SHADOW, OFFSETS = "__twinlog.*.offsets", "__consumer_offsets"
 
 
 def run_pipeline(servers, group, inputs):
@@ -37,37 +40,42 @@ def held(p):
     return [problem for problem in problems if problem["code"] == "group_behind_results"]
 
 
-def lose_tail(p, topic, group):
+def segment(p, topic, group):
     """A name of one letter is its own hash."""
     count = len(glob.glob(f"{p.folder}/west/**/__consumer_offsets-*", recursive=True))
-    [segment] = glob.glob(f"{p.folder}/west/**/{topic}-{ord(group) % count}/*.log", recursive=True)
-    os.truncate(segment, os.path.getsize(segment) // 2)
+    [file] = glob.glob(f"{p.folder}/west/**/{topic}-{ord(group) % count}/*.log", recursive=True)
+    return file
 
 
 def check():
     with pair("--combined") as p:
-        p.topics(**{"in": 1, "a": 1, "b": 1})
+        p.topics(**{"in": 1, "a": 1, "b": 1, "c": 1})
         write(p.east, "in", named("v", 0, INPUTS))
         p.settle()
-        for group in "ab":
+        commit(p.east, "c", "in", 0)
+        until(lambda: stored(p.west, "c", "in") == 0, "the plain commit crosses")
+        left = {file: os.path.getsize(file) for file in (segment(p, topic, "c") for topic in (SHADOW, OFFSETS))}
+        for group in "abc":
             run_pipeline(p.east, group, range(INPUTS))
             until(lambda: stored(p.west, group, "in") == INPUTS == len(read(p.west, group)), "the standby has it all")
         p.act("kill", "west")
         p.act("kill", "east")
-        for group in "ab":
-            lose_tail(p, "__twinlog.*.offsets", group)
-        lose_tail(p, "__consumer_offsets", "b")
+        for file in (segment(p, SHADOW, "a"), segment(p, SHADOW, "b"), segment(p, OFFSETS, "b")):
+            left[file] = os.path.getsize(file) // 2
+        for file, size in left.items():
+            os.truncate(file, size)
         p.act("start", "west")
         until(lambda: attempt("failover", "--bootstrap-server", p.west).returncode == 0, "the failover", 120)
 
         need(stored(p.west, "a", "in") == INPUTS, "a short shadow took back an offset that the coordinator had")
-        error = run_pipeline(p.west, "b", range(stored(p.west, "b", "in"), INPUTS))
-        need(error == KafkaError.POLICY_VIOLATION, f"inputs that have their results were handled again: {error}")
+        for group in "bc":
+            error = run_pipeline(p.west, group, range(stored(p.west, group, "in"), INPUTS))
+            need(error == KafkaError.POLICY_VIOLATION, f"{group} handled inputs again that have results: {error}")
         until(lambda: held(p), "status names the groups")
 
         west = admin(p.west)
         write(p.west, "in", named("v", INPUTS, INPUTS + 1))
-        for group in "ab":
+        for group in "abc":
             place = ConsumerGroupTopicPartitions(group, [TopicPartition("in", 0, INPUTS)])
             west.alter_consumer_group_offsets([place])[group].result(30)
             error = run_pipeline(p.west, group, range(stored(p.west, group, "in"), INPUTS + 1))

@@ -2,10 +2,8 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
-import io.twinlog.core.groups.WriterGroup;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -22,13 +20,10 @@ final class HeldPipelines {
 
     private HeldPipelines() {}
 
-    /** @param known what is left of the writer's groups. One that has no offset there may be a pipeline. */
-    static void hold(Shard shard, Map<String, WriterGroup<CoordinatorRecord>> known, List<CoordinatorRecord> records) {
+    /** Any group may be a pipeline: a flip or a reset leaves its offsets as plain commits. */
+    static void hold(Shard shard, List<CoordinatorRecord> records) {
         for (String name : shard.knowsNotes() ? shard.names() : List.<String>of()) {
-            WriterGroup<CoordinatorRecord> group = known.get(name);
-            boolean plain =
-                    group != null && !group.transactional() && !group.offsets().isEmpty();
-            if (!plain && !shard.isLocal(name) && !ShareOffsets.isHolder(name) && !shard.isShareGroup(name)) {
+            if (!shard.isLocal(name) && !ShareOffsets.isHolder(name) && !shard.isShareGroup(name)) {
                 LOG.warn("Group {} cannot commit in a transaction until its offsets are set", name);
                 shard.notes().put(Note.on(Note.Kind.BEHIND, name), records);
             }

@@ -82,9 +82,8 @@ final class Settlement {
         }
         GroupMark theirs = reader.mark();
         if (isShort && reader.hasLostTail(link)) {
-            var known = reader.ledger().copy(reader.ledger().names());
             coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
-                HeldPipelines.hold(shard, known, records);
+                HeldPipelines.hold(shard, records);
                 return Done.DONE;
             }));
         }
