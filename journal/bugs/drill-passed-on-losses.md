@@ -29,6 +29,7 @@ Left out: writes with `acks=1`, and a failover after a replay, which `cases/repl
 | Fixed | 7103 | No start: a topic existed already, probably made by clients of a killed drill. They now end with it |
 | Fixed | 7102 | **Failed** `no-fatal-error` twice, and no rule on records. See below |
 | Fixed | 7103 | Passed |
+| Fixed, after the changes below | 7105 | Passed |
 
 No run showed 0.3.0's [overtaking batches](overtaking-batches.md).
 

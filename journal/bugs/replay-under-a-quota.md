@@ -24,7 +24,7 @@ Starting a new producer with a longer timeout was rejected: it would fence a sec
 
 ## Test
 
-`cases/replay/replay_under_quota.py`, which also sends SIGTERM.
+`cases/replay/replay_under_quota.py`, which also sends SIGTERM. Without the fix its replay stops.
 
 ## Cost
 
