@@ -30,7 +30,8 @@ None in a broker: the dead ones answer nothing, and the live ones are not asked.
 | Name only the standby's brokers in a client's first answer | Every start would depend on the standby, and the client closes the socket after nine idle minutes |
 | Hang up now and then | A producer with records dials its leaders first |
 
-The [settings for a silent region](../../docs/clients.md#settings-for-a-silent-region) cure it.
+The [settings for a silent region](../../docs/clients.md#settings-for-a-silent-region) cure it for nearly all. Each producer tries its bootstrap servers at random, so a rare one can still meet only silent ones for a minute.
+That is part of this open bug: the case passes only if all write, and fails the build if more than two of twenty such producers do not.
 
 ## Test
 

@@ -22,7 +22,7 @@ No run showed it, which was the fault: each excuse had been added after a failur
 
 ## What stays
 
-- "No current assignment" is caught only around `pause`, `resume` and `seek`. From `poll` it fails the drill.
+- "No current assignment" is caught only around `pause`, `resume` and `seek`, on the consumer protocol, and if the partition is gone. From `poll` it fails the drill.
 - A member may go back once at a failover, since it is dismissed. `no-reread-below-commit` bounds how far.
 - A transaction that outlasts its timeout across two elections may be fenced, if a broker logs that timeout. No stock control was run.
 - The checker still cannot see two writers that overlap for under 100 ms, or a follower that differs only for a while.

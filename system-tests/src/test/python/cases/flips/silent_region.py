@@ -1,6 +1,7 @@
 """The writer's region falls silent under Java producers, and is failed over. All should write again within 60 s.
 
-Those with the manual's settings do. STOCK=1 freezes the same three leaders in one cluster without the agent, where a fourth takes over.
+Nearly all with the manual's settings do.
+STOCK=1 freezes the same three leaders in one cluster without the agent, where a fourth takes over.
 WATCH is for how many seconds to look.
 """
 
@@ -63,8 +64,11 @@ def check():
             seen[1] >= COUNT - 2,
             f"only {seen[1]} of {COUNT} producers with the manual's settings write after {WATCH} s",
         )
-        need(seen[0] == COUNT, f"only {seen[0]} of {COUNT} default producers write after {WATCH} s")
+        need(
+            seen == (COUNT, COUNT),
+            f"of {COUNT} each, {seen[0]} default and {seen[1]} tuned producers write after {WATCH} s",
+        )
         return "every producer writes again"
 
 
-main(check, known="default producers write after", race=True)
+main(check, known="tuned producers write after", race=True)

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -114,9 +115,9 @@ final class StockGroup extends Worker {
         try {
             return drain.poll();
         } catch (NoOffsetForPartitionException e) {
-            unlessLost(() -> consumer.seekToBeginning(e.partitions()));
+            unlessLost(consumer, e.partitions(), () -> consumer.seekToBeginning(e.partitions()));
         } catch (OffsetOutOfRangeException e) {
-            unlessLost(() -> Resets.reposition(stage, client, consumer, e));
+            unlessLost(consumer, e.partitions(), () -> Resets.reposition(stage, client, consumer, e));
         }
         return ConsumerRecords.empty();
     }
@@ -135,20 +136,23 @@ final class StockGroup extends Worker {
     /** Keeps every other partition paused, and swaps them every few seconds. */
     private void pauseAnother(KafkaConsumer<byte[], byte[]> consumer) {
         long turn = Clock.nowUs() / PAUSE_US;
-        var paused = consumer.assignment().stream()
+        Set<TopicPartition> assigned = consumer.assignment();
+        var paused = assigned.stream()
                 .collect(Collectors.partitioningBy(one -> stage.producing && (one.partition() + turn) % 2 == 0));
-        unlessLost(() -> {
+        unlessLost(consumer, assigned, () -> {
             consumer.pause(paused.get(true));
             consumer.resume(paused.get(false));
         });
     }
 
     /** On the consumer protocol another thread takes partitions away, also just after a call has named them. */
-    private static void unlessLost(Runnable call) {
+    private void unlessLost(KafkaConsumer<byte[], byte[]> consumer, Set<TopicPartition> named, Runnable call) {
         try {
             call.run();
         } catch (IllegalStateException e) {
-            if (!String.valueOf(e.getMessage()).startsWith("No current assignment")) {
+            if (!String.valueOf(e.getMessage()).startsWith("No current assignment")
+                    || client.groupStyle() != Client.GroupStyle.CONSUMER_PROTOCOL
+                    || consumer.assignment().containsAll(named)) {
                 throw e;
             }
         }
