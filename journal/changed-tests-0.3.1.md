@@ -60,4 +60,8 @@ reported as replaced. It ran nothing, so every verdict comes from reading.
 
 ## After that reading
 
-Items 10 and 11 were then changed as it proposed, and that was not read again. `RunbooksIT` still gives its replay `--producers-done`.
+Items 10 and 11 were then changed as it proposed. `RunbooksIT` still gives its replay `--producers-done`.
+A second reader confirmed that 10 and 11 are narrower.
+
+`accepted_restore.py` failed once: a deletion within two seconds of the restored writer's start was refused retriably, for a cause that is not logged. The first repair repeated every case's deletions
+for 30 s, which that reader found too wide. Now only that one deletion is repeated, for 10 s at most.

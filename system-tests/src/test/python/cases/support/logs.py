@@ -35,37 +35,26 @@ def batch(servers, topic, values, **settings):
     need(producer.flush(40) == 0, f"inconclusive: writes to {topic} failed")
 
 
-def ask_leader(servers, request):
-    """librdkafka does not ask again by itself when the leader or its epoch has just changed, or has yet to serve."""
+def trim(servers, topic, offset, partition=0):
+    client = admin(servers)
+    for done in client.delete_records([TopicPartition(topic, partition, offset)]).values():
+        done.result(30)
+
+
+def extent(servers, topic, partition=0):
+    """A log's start and end. librdkafka does not ask again by itself when the leader or its epoch has just changed."""
     end = time.monotonic() + 30
     while True:
         client = admin(servers)
         try:
-            return request(client)
+            return tuple(
+                list(client.list_offsets({TopicPartition(topic, partition): spec}).values())[0].result(30).offset
+                for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
+            )
         except KafkaException as error:
             if error.args[0].code() not in ELECTING or time.monotonic() > end:
                 raise
             time.sleep(0.3)
-
-
-def answer(futures):
-    [future] = futures.values()
-    return future.result(30)
-
-
-def trim(servers, topic, offset, partition=0):
-    ask_leader(servers, lambda client: answer(client.delete_records([TopicPartition(topic, partition, offset)])))
-
-
-def extent(servers, topic, partition=0):
-    """A log's start and end."""
-    return ask_leader(
-        servers,
-        lambda client: tuple(
-            answer(client.list_offsets({TopicPartition(topic, partition): spec})).offset
-            for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
-        ),
-    )
 
 
 def commit(servers, group, topic, offset, epoch=None):
@@ -73,8 +62,8 @@ def commit(servers, group, topic, offset, epoch=None):
     position = (
         TopicPartition(topic, 0, offset) if epoch is None else TopicPartition(topic, 0, offset, leader_epoch=epoch)
     )
-    stored = client.alter_consumer_group_offsets([ConsumerGroupTopicPartitions(group, [position])])[group].result(30)
-    need(not stored.topic_partitions[0].error, f"inconclusive: commit: {stored.topic_partitions[0].error}")
+    answer = client.alter_consumer_group_offsets([ConsumerGroupTopicPartitions(group, [position])])[group].result(30)
+    need(not answer.topic_partitions[0].error, f"inconclusive: commit: {answer.topic_partitions[0].error}")
 
 
 def create(p, name, settings, partitions=1):
