@@ -5,8 +5,6 @@ What the backup lacks must go to the standby's quarantine, and a switchover must
 
 import time
 
-from confluent_kafka import KafkaError, KafkaException
-
 from lib import committed, main, named, need, pair, read, until, write
 from logs import (
     await_marks,
@@ -20,17 +18,6 @@ from logs import (
 from nodes import checked, restart
 
 PAID = ("t", "u")
-
-
-def trimmed(servers):
-    """A writer that has just started refuses for a moment, and librdkafka does not repeat a deletion."""
-    try:
-        trim(servers, "same", 15)
-    except KafkaException as error:
-        if error.args[0].code() != KafkaError.NOT_LEADER_FOR_PARTITION:
-            raise
-        return False
-    return True
 
 
 def check():
@@ -49,7 +36,7 @@ def check():
         p.act("restore", "east")
         p.act("start", "east")
         until(lambda: "writer-restored" in checked(p.east)[1], "the restore is noticed")
-        until(lambda: trimmed(p.east), "the partition that does not differ is served", 10)
+        trim(p.east, "same", 15, seconds=10)
         p.command("link accept-restore", p.east)
         until(lambda: extent(p.west, "same") == (15, 20), "the deletion crosses once the restore is accepted")
         until(lambda: extent(p.west, "t") == extent(p.east, "t"), "the standby has followed")

@@ -7,19 +7,16 @@ import os
 import time
 
 from confluent_kafka import Consumer, TopicPartition
-from confluent_kafka.admin import NewTopic, OffsetSpec
+from confluent_kafka.admin import NewTopic
 
 from lib import CONTROL, QUIET, admin, committed, main, missing, named, need, pair, read, say, until, write
+from logs import extent, trim
 
 RETENTION, PAD = os.environ.get("RETENTION"), " " + "x" * 10_000
 
 
 def bounds(servers):
-    a = admin(servers)
-    return [
-        list(a.list_offsets({TopicPartition("q", 0): s}).values())[0].result(30).offset
-        for s in (OffsetSpec.earliest(), OffsetSpec.latest())
-    ]
+    return extent(servers, "q")
 
 
 def member(p):  # All defaults, so auto.offset.reset is latest.
@@ -77,7 +74,7 @@ def check():
             until(lambda: bounds(p.east)[0] > 100, "retention")
             time.sleep(3)
         elif not CONTROL:
-            list(a.delete_records([TopicPartition("q", 0, 1000)]).values())[0].result(30)
+            trim(p.east, "q", 1000)
         say("writer: log", bounds(p.east), "group", committed(p.east, "g", "q"))
         need(bounds(p.east)[0] <= 1000, "inconclusive: the writer itself deleted unread records")
         p.act("slow", "east", "--to", "west", "--rate", "400KB")  # So that catching up takes half a minute.

@@ -3,7 +3,7 @@
 import json
 import time
 
-from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import (
     AlterConfigOpType,
     ConfigEntry,
@@ -12,15 +12,7 @@ from confluent_kafka.admin import (
     OffsetSpec,
 )
 
-from lib import QUIET, admin, attempt, need, read, until
-
-ELECTING = (
-    KafkaError.FENCED_LEADER_EPOCH,
-    KafkaError.UNKNOWN_LEADER_EPOCH,
-    KafkaError.NOT_LEADER_FOR_PARTITION,
-    KafkaError.LEADER_NOT_AVAILABLE,
-    KafkaError.OFFSET_NOT_AVAILABLE,
-)
+from lib import QUIET, admin, attempt, create_topic, need, patiently, read, until
 
 
 def batch(servers, topic, values, **settings):
@@ -35,26 +27,26 @@ def batch(servers, topic, values, **settings):
     need(producer.flush(40) == 0, f"inconclusive: writes to {topic} failed")
 
 
-def trim(servers, topic, offset, partition=0):
-    client = admin(servers)
-    for done in client.delete_records([TopicPartition(topic, partition, offset)]).values():
-        done.result(30)
+def trim(servers, topic, offset, partition=0, seconds=30):
+    def delete():
+        client = admin(servers)
+        for done in client.delete_records([TopicPartition(topic, partition, offset)]).values():
+            done.result(30)
+
+    patiently(delete, seconds)
 
 
 def extent(servers, topic, partition=0):
-    """A log's start and end. librdkafka does not ask again by itself when the leader or its epoch has just changed."""
-    end = time.monotonic() + 30
-    while True:
+    """A log's start and end."""
+
+    def ask():
         client = admin(servers)
-        try:
-            return tuple(
-                list(client.list_offsets({TopicPartition(topic, partition): spec}).values())[0].result(30).offset
-                for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
-            )
-        except KafkaException as error:
-            if error.args[0].code() not in ELECTING or time.monotonic() > end:
-                raise
-            time.sleep(0.3)
+        return tuple(
+            list(client.list_offsets({TopicPartition(topic, partition): spec}).values())[0].result(30).offset
+            for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
+        )
+
+    return patiently(ask)
 
 
 def commit(servers, group, topic, offset, epoch=None):
@@ -62,13 +54,17 @@ def commit(servers, group, topic, offset, epoch=None):
     position = (
         TopicPartition(topic, 0, offset) if epoch is None else TopicPartition(topic, 0, offset, leader_epoch=epoch)
     )
-    answer = client.alter_consumer_group_offsets([ConsumerGroupTopicPartitions(group, [position])])[group].result(30)
-    need(not answer.topic_partitions[0].error, f"inconclusive: commit: {answer.topic_partitions[0].error}")
+
+    def alter():
+        answer = client.alter_consumer_group_offsets([ConsumerGroupTopicPartitions(group, [position])])
+        if error := answer[group].result(30).topic_partitions[0].error:
+            raise KafkaException(error)
+
+    patiently(alter)
 
 
 def create(p, name, settings, partitions=1):
-    client = admin(p.east)
-    client.create_topics([NewTopic(name, partitions, p.brokers, config=settings)])[name].result(30)
+    create_topic(admin(p.east), NewTopic(name, partitions, p.brokers, config=settings))
 
 
 def identical(p, cluster):

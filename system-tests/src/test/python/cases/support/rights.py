@@ -12,7 +12,7 @@ from confluent_kafka.admin import (
     ResourceType,
 )
 
-from lib import Short, need, until, write
+from lib import Short, create_topic, need, until, write
 
 PASSWORD = "secret"
 
@@ -22,7 +22,7 @@ def direct(keys, cluster):
 
 
 def topic(keys, cluster, name, values=()):
-    keys.root[cluster].create_topics([NewTopic(name, 1, keys.p.brokers)])[name].result(30)
+    create_topic(keys.root[cluster], NewTopic(name, 1, keys.p.brokers))
     if values:
         port = keys.p.layout["clusters"][cluster]["brokers"][0]["ports"]["DIRECT"]
         password = [line for line in open(f"{keys.dir}/operator.properties") if "jaas" in line][0].split('"')[3]
