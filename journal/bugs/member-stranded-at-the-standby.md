@@ -17,20 +17,28 @@ librdkafka repeats a request twice, at the same broker. If that one fails, the m
 
 A broker that can name no writer keeps librdkafka waiting at its greeting, so the client does not take it for usable.
 That is too late for a connection that was greeted just before, and over SASL, Kafka answers the greeting by itself. So a standby answers a new librdkafka connection from its last view of the writer, if that has every topic asked for.
-While they cannot reach each other, both clusters leave the standby out of librdkafka's first answer, which names no topic.
+Both clusters leave the standby out of librdkafka's first answer, which names no topic, and the standby gives that answer at once.
 
 | Attempt | Stranded |
 |---|---|
 | The greeting, and the writer's first answer | 2 of 120 that started as the cut was noticed. Over SASL, 6 of 100 |
 | Also the last view, with the standby listed in it | Over SASL, 16 of 60. The writer's list lacked the standby, so the client closed that connection with its look-up on it |
 
-Left over: for the same reason, a member can be stranded if the writer notices the cut between its first two answers. That was read, and not seen.
+At first the standby was left out only while the clusters could not reach each other. Both cases then failed in CI, each for the one member that started as the cut was noticed.
+The client's log shows two ways. It had learnt the standby's real ID, and the answer that it waited for there gave an alias, so it closed that connection. Or its first look-up waited
+3 s on the bootstrap connection, which it closes at the answer. Either way the member's own look-up had queued up behind, and was lost.
+
+| 100 members over SASL in the 2.5 s after a cut, on a busy machine | Stranded |
+|---|---|
+| Before | 7 in 5 rounds |
+| The standby never in the first answer | 1 in 15 rounds |
+| That answer at once, too | 0 in 20 rounds |
 
 ## Test
 
-`cases/groups/start_behind_a_cut_line.py`, and `log_in_behind_a_cut_line.py` over SASL.
+`cases/groups/start_behind_a_cut_line.py`, which also reads both clusters' first answers, and `log_in_behind_a_cut_line.py` over SASL.
 
 ## Cost
 
-While the standby is silent, librdkafka forgets the spares at each look-up without topics, until its next one with topics. If the writer dies in between, it finds the standby through `bootstrap.servers`.
+librdkafka forgets the spares at each look-up without topics, until its next one with topics. If the writer dies in between, it finds the standby through `bootstrap.servers`.
 A member that starts at the standby over SASL joins up to 6 s later, and may not see a partition that is newer than the cut until its next refresh.

@@ -45,9 +45,16 @@ final class BrokerLists {
      * rest are gone; one that does not may wait five minutes before it tries its bootstrap servers again.
      */
     static void addSpares(Request request, MetadataResponse response, Others spares) {
-        boolean librdkafka = SequenceGaps.isLibrdkafka(request.context());
-        // A new member asks for the brokers first. It must not take its topics' look-up to one that is cut off.
-        if (!usesTopics(response) && (isAdmin(request.header().clientId()) || (librdkafka && !spares.alive()))) {
+        // A new librdkafka member asks for the brokers first, and waits five minutes if its topics' look-up is then
+        // lost. At a spare it would be, should the line be cut just then.
+        if (usesTopics(response) || !SequenceGaps.isLibrdkafka(request.context())) {
+            addOthers(request, response, spares);
+        }
+    }
+
+    /** The same for a cluster that does not write, whose clients must leave whatever they ask for. */
+    static void addOthers(Request request, MetadataResponse response, Others spares) {
+        if (!usesTopics(response) && isAdmin(request.header().clientId())) {
             return;
         }
         var brokers = response.data().brokers();
@@ -55,7 +62,7 @@ final class BrokerLists {
         for (Node spare : spares.brokers()) {
             add(response, spares.alive() && brokers.find(spare.id()) == null ? spare.id() : spares.alias(spare), spare);
         }
-        if (librdkafka) {
+        if (SequenceGaps.isLibrdkafka(request.context())) {
             // Given a new ID for an address, it keeps the socket. Given a new address for an ID, it closes it,
             // and may report that all brokers are down. So the old writer's IDs must be freed first.
             own.forEach(brokers::remove);
