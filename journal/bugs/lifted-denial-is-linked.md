@@ -1,7 +1,7 @@
 # Linking a topic ends the lifted denial that protected it
 
 IDs: op-3
-State: open
+State: fixed
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -14,12 +14,12 @@ A lifted denial applies to no linked name, whenever that was linked.
 
 ## Fix
 
-None was tried yet. Keeping it for such names would close them on one cluster only, so `link create` and `link alter` should refuse, and name the denial.
+Keeping it for such names would close them on one cluster only. So `link create` and `link alter` refuse, on either cluster, and name the denial (`LiftedDenials`).
 
 ## Test
 
-`cases/permissions/lifted_denial_is_linked.py`, expected to fail.
+`cases/permissions/lifted_denial_is_linked.py`. `ReachTest` checks on random histories that the refusal names exactly what a change would open.
 
 ## Cost
 
-None.
+No broker knows all groups, so a lifted denial of groups refuses any new pattern that may match them, even a narrower one.

@@ -1,5 +1,5 @@
 """East's wildcard denial is deleted on west, and so stays for east's own topics. One of those is then linked. Nobody has
-deleted the denial on east, so that must be refused, or the topic stay closed. CONTROL=1 leaves out the deletion."""
+deleted the denial on east, so that must be refused until it is added again. CONTROL=1 leaves out the deletion."""
 
 from lib import CONTROL, attempt, main, need, pair, until
 from rights import PASSWORD, crossed, linked, reads, topic, unset
@@ -24,13 +24,17 @@ def check():
         p.command("switchover", p.east, *keys.operator)
         p.command("rejoin", p.west, *keys.operator)
         need(not reads(keys, "east", "alice", "payroll"), "inconclusive: payroll is open before it is linked")
-        done = attempt("link", "alter", "--bootstrap-server", p.east, "--topics", r"eu\..*|payroll", *keys.operator)
+        wider = ("link", "alter", "--bootstrap-server", p.east, "--topics", r"eu\..*|payroll", *keys.operator)
+        done = attempt(*wider)
         if done.returncode:
-            need("alice" in done.stderr, f"inconclusive: link alter: {done.stderr}")
-            return "the change is refused, and names the denial"
+            need(not CONTROL and "alice" in done.stderr, f"inconclusive: link alter: {done.stderr}")
+            keys.grant("east", "alice", "TOPIC", "*", "READ", permission="DENY")
+            done = attempt(*wider)
+            need(done.returncode == 0, f"the refusal's advice does not help: {done.stderr}")
         until(lambda: "payroll" in keys.root["west"].list_topics(timeout=10).topics, "payroll crosses")
         need(not reads(keys, "east", "alice", "payroll"), "linking payroll opened it")
+        until(lambda: not reads(keys, "west", "alice", "payroll"), "the denial applies on west")
         return "the denial stands"
 
 
-main(check, known="linking payroll opened it")
+main(check)

@@ -43,7 +43,7 @@ public final class Naming implements Component {
     }
 
     /** Its ID, if it has no name. */
-    String ownName() {
+    public String ownName() {
         return all().getOrDefault(broker.clusterId(), broker.clusterId());
     }
 

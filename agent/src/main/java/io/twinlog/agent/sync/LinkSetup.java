@@ -5,7 +5,9 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.AgentFeature;
 import io.twinlog.agent.links.LinkGuards;
+import io.twinlog.agent.links.Naming;
 import io.twinlog.agent.mirror.OwnRecords;
+import io.twinlog.agent.permissions.LiftedDenials;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
@@ -63,6 +65,7 @@ final class LinkSetup {
         LinkRules.checkOverlap(spec, seen.view().links(), names);
         broker.service(LinkGuards.class).checkTakesNoGroup(spec, writer != null);
         broker.service(LinkGuards.class).checkListenersOfPeer(spec);
+        LiftedDenials.checkNoneEnds(spec, image, broker.service(Naming.class).ownName());
         Catalog catalog = metadata.catalog(image, spec::coversTopic);
         LinkRules.checkSupported(catalog);
         Map<String, String> details = new TreeMap<>();

@@ -5,6 +5,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessScope;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -92,6 +93,27 @@ public record Reach(List<LinkSpec> links, Departures departures) {
         }
         Departures.Departure left = departures.all().get(last);
         return !(left.keepsGrants() && crosses(left.link(), acl) && coversAll(left.link(), acl));
+    }
+
+    /**
+     * What a lifted denial keeps closed, and would not once the link has these settings.
+     *
+     * @param topics those that exist. No broker knows all groups, so their pattern stands for them
+     */
+    public List<String> wouldOpen(Permission permission, LinkSpec next, Collection<String> topics) {
+        AccessEntry acl = permission.entry();
+        String prefix = acl.prefix();
+        if (!permission.stamp().lifted() || prefix == null) {
+            return List.of();
+        }
+        if (!ofTopics(acl)) {
+            boolean same = links.stream().anyMatch(link -> link.groups().equals(next.groups()));
+            return same || !AccessScope.mayInclude(next.groups(), prefix) ? List.of() : List.of(prefix + "*");
+        }
+        return topics.stream()
+                .filter(name ->
+                        name.startsWith(prefix) && covers(next, acl, name) && of(permission, name) == Verdict.APPLIES)
+                .toList();
     }
 
     /** Kafka's internal topics tell of every group, so they go with a link only if it has all groups. */

@@ -72,7 +72,16 @@ class ReachTest {
                     copy.arrive(exists);
                 } else {
                     onWriter = random.nextBoolean();
-                    copy.relink(random.nextInt(5) == 0 ? List.of() : List.of(someLink(random)), onWriter);
+                    List<LinkSpec> links = random.nextInt(5) == 0 ? List.of() : List.of(someLink(random));
+                    List<String> foretold = links.stream()
+                            .flatMap(link -> copy.reach.wouldOpen(copy.held, link, NAMES).stream())
+                            .toList();
+                    copy.relink(links, onWriter);
+                    if (copy.held.entry().denies()) {
+                        assertThat(refused.stream().filter(copy::allows))
+                                .as("seed " + seed + ", step " + step)
+                                .containsExactlyElementsOf(foretold);
+                    }
                 }
                 for (String name : NAMES) {
                     String what = "seed " + seed + ", step " + step + ", " + name;
@@ -93,6 +102,24 @@ class ReachTest {
         Copy copy = new Copy("DENY", true, link(NameFilter.ALL, NameFilter.ALL));
         copy.arrive(false);
         assertThat(copy.held.exists()).isFalse();
+    }
+
+    @Test
+    void aLiftedDenialOfGroupsStandsInTheWayOfAPatternThatMayMatchThem() {
+        Permission denial = new Permission(
+                Kind.ACL,
+                List.of("User:alice", "DENY", "READ", "GROUP", "PREFIXED", "hr.", "*"),
+                "",
+                Stamp.NONE.liftedIn(0));
+        Reach reach = new Reach(List.of(ofGroups("hr\\.eu.*")), Departures.NONE);
+
+        assertThat(reach.wouldOpen(denial, ofGroups("hr.*"), NAMES)).containsExactly("hr.*");
+        assertThat(reach.wouldOpen(denial, ofGroups("hr\\.eu.*"), NAMES)).isEmpty();
+        assertThat(reach.wouldOpen(denial, ofGroups("pay.*"), NAMES)).isEmpty();
+    }
+
+    private static LinkSpec ofGroups(String pattern) {
+        return link(NameFilter.ALL, new NameFilter(List.of(pattern), List.of()));
     }
 
     @Test
