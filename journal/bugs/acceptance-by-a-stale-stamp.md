@@ -1,7 +1,7 @@
 # An accepted restore is undone when the standby returns
 
 IDs: brk-3
-State: open
+State: fixed
 Found by: a model testing the fixes for restored writers
 
 ## How it showed
@@ -14,11 +14,15 @@ The standby lost the witness for 4 s and went down, and the writer was restored.
 
 ## Fix
 
-None was tried yet. The fix stays, since without it the restored writer wrote beside the good copy. A standby that sees an acceptance which it has not followed could take it as the operator's choice.
+An acceptance moves the writer's stamp on to the wall clock's milliseconds, which no standby's stamp has reached, however stale its last word was. The standby then follows as after any acceptance.
+A clock that is far behind only brings the second question back: the stamp is never below the one that was named.
+
+By reading, the same gap hid a backup from a rejoin: after an acceptance the old writer's stamp was no longer the lower one, although the standby had taken over without following it.
+`Stamps.haveParted` now counts that acceptance. This path has only a unit test.
 
 ## Test
 
-`cases/links/accepted_while_away.py`, expected to fail. It also requires that a second acceptance ends the outage.
+`cases/links/accepted_while_away.py`, which was an expected failure, and `StampsTest`.
 
 ## Cost
 

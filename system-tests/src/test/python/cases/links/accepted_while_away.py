@@ -3,6 +3,7 @@ writer must go on when the standby returns. CONTROL=1 leaves the standby its wit
 
 import time
 
+from books import values
 from lib import CONTROL, main, named, need, pair, until, write
 from nodes import acknowledged, checked
 
@@ -31,11 +32,10 @@ def check():
             return "writer-restored" in checked(p.east)[1] and not acknowledged(p.east, "t", 4)
 
         until(lambda: checked(p.west)[0] == 0 or stopped(), "the standby follows, or the writer stops", 90)
-        if not stopped():
-            return "the writer goes on"
-        p.command("link accept-restore", p.east)
-        need(acknowledged(p.east, "t", 30), "a second acceptance does not help")
-        need(False, "the writer stopped again when the standby returned")
+        need(not stopped(), "the writer stopped again when the standby returned")
+        need(acknowledged(p.east, "t", 30), "no writes once the standby follows")
+        until(lambda: values(p.west, "t") == values(p.east, "t"), "the standby has the accepted records", 90)
+        return "the writer goes on"
 
 
-main(check, known="the writer stopped again", race=True)
+main(check)

@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * The last restore of a link's writer that the operator accepted, as either cluster stores it.
  *
- * @param stamp the standby's when the restore was found, see {@link Restores}; 0 if there was none in this generation
+ * @param stamp the one at which the writer went on, above the standby's, see {@link Restores}; 0 if there was none in this generation
  */
 public record Acceptance(int generation, long stamp, Stage stage) {
     static final String KEY = "accepted";

@@ -253,8 +253,12 @@ public final class Restores {
 
     /** On an old writer, until it has rejoined: whether it has come back from a backup. */
     boolean isOldWriterRestored(Link link, SourceLogs.Described successor) {
+        int generation = successor.state().generation() - 1;
         return (link.phase().writerSide() || Plan.isRejoin(link))
-                && stamp(broker.view(), link, successor.state().generation() - 1) < successor.earlierStamp();
+                && Stamps.haveParted(
+                        stamp(broker.view(), link, generation),
+                        Acceptance.of(broker.view(), link, generation).stamp(),
+                        successor.earlierStamp());
     }
 
     private Stamp ask(Link link, long own, Set<PartitionId> differing, Set<PartitionId> same) {
@@ -405,11 +409,12 @@ public final class Restores {
         if (!link.state().inOffice()) {
             throw new Refusal("This cluster is not the writer of link " + link.name() + ". " + REMEDY);
         }
-        long stamp = LongStream.concat(
+        long lacked = LongStream.concat(
                         held(broker.view(), link).mapToLong(Held::standbyStamp), lacked(broker.view(), link).stream())
                 .max()
                 .orElseThrow(() -> new Refusal("The standby of link " + link.name()
                         + " has not found this cluster restored; 'twinlog check' says when it does."));
+        long stamp = Stamps.accepting(lacked, System.currentTimeMillis());
         Futures.await(broker.service(History.class)
                 .record(new Event(
                         Acceptance.eventPrefix(link) + stamp,

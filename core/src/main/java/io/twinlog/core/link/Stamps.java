@@ -20,4 +20,22 @@ public final class Stamps {
                 .max()
                 .orElse(0);
     }
+
+    /**
+     * The stamp at which a restored writer goes on. The standby may be further than its last word, also after an earlier
+     * acceptance, but no stamp rises as fast as the milliseconds.
+     */
+    public static long accepting(long lacked, long wallMillis) {
+        return Math.max(lacked, wallMillis);
+    }
+
+    /**
+     * Whether an old writer holds another history than the standby that took over from it: it is a backup, or its restore
+     * was accepted and the standby never followed that.
+     *
+     * @param standbys 0 if it is not known
+     */
+    public static boolean haveParted(long writers, long accepted, long standbys) {
+        return writers < standbys || (standbys > 0 && accepted >= standbys);
+    }
 }
