@@ -1,7 +1,7 @@
 # `restore-topic` can show half of a transaction
 
 IDs: ops-1, brk-1
-State: open
+State: fixed as far as can be: it takes `--accept-partial`, which lists them
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -18,13 +18,19 @@ One was built and undone. It noted the recovery point's marks with the kept copy
 But a model testing that fix (brk-1) had another topic of the transactions lag at the deletion. The point then went on without the deleted topic, and 29 of 60 confirmed debits came back
 aborted while their credits stood. It had overwritten the markers in the only copy, which is worse than showing all that arrived.
 
-Left to try: note the first commit that a partition of the deleted topic itself lacks, when the point forgets those partitions, and list what is aborted.
-A cut with a quarantine was rejected, since it would also drop plain records.
+No cut is right in all cases. The missing half is on neither cluster. Hiding the other half overwrites a confirmed commit, and tears it further if it also wrote a topic that stands.
+A cut at an offset also drops the whole transactions and plain records that follow.
+
+So the restore hides nothing, and refuses unless the operator accepts. The point's marks are noted with the kept copy. Each commit beyond them is named, unless every partition has seen
+a later epoch of its producer, which shows that all of it arrived. The point also forgot only those partitions of a deleted topic that it had asked about, so the marks of the others could
+go on. It now forgets the topic as a whole.
 
 ## Test
 
-`cases/links/restored_topic_torn.py`, expected to fail.
+`cases/links/restored_topic_torn.py`, `TailTest` and `PendingPointsTest.noPartitionOfADeletedTopicGoesOnWithoutTheOthers`. The case was an expected failure that asked for no partial transaction.
+It now asks that each is listed, that none is restored unasked, that no commit is hidden, and that a whole copy needs no flag.
 
 ## Cost
 
-None.
+A topic that is deleted under transactions usually needs the flag. The list can include whole transactions: 5 of 36 in one run. A copy without marks, as one that 0.3.0 set aside, is read from
+its start for at most 5 s.

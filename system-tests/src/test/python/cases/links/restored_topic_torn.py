@@ -1,5 +1,6 @@
-"""A topic is deleted by accident while the standby lags in one of its partitions. `restore-topic` must give each transaction whole or
-not at all. CONTROL=1 lets the standby catch up before the deletion."""
+"""A topic is deleted by accident while the standby lags in one of its partitions. `restore-topic` must not pass half a transaction
+for a whole one, nor hide a commit that arrived. A topic whose transactions had all crossed needs no choice.
+CONTROL=1 lets the standby catch up before the deletion."""
 
 import os
 import time
@@ -7,55 +8,92 @@ from collections import Counter
 
 from confluent_kafka import Producer
 
-from books import create, settle, values
+from books import create, messages, settle, values
 from lib import CONTROL, QUIET, admin, attempt, main, need, pair, say, until
+
+
+def transfer(producer, topic, n):
+    producer.begin_transaction()
+    producer.produce(topic, f"{n} debit", partition=0)
+    producer.produce(topic, f"{n} credit " + "x" * 200_000, partition=1)
+    producer.commit_transaction(60)
+
+
+def restore(p, topic, *more):
+    return attempt(
+        "link", "restore-topic", "--bootstrap-server", p.west, "--topic", topic, "--as", "saved-" + topic, *more
+    )
+
+
+def restored(p, topic):
+    until(lambda: "saved-" + topic in admin_topics(p), "the restored topic")
+    return messages(p.west, "saved-" + topic, 2)
+
+
+def admin_topics(p):
+    client = admin(p.west)
+    return client.list_topics(timeout=30).topics
+
+
+def number(message):
+    return message.value().split()[0].decode()
 
 
 def check():
     with pair() as p:
         create(p, "pay", 2)
-        p.command("link alter", p.east, "--topics", "pay")
+        create(p, "calm", 2)
+        p.command("link alter", p.east, "--topics", "pay|calm")
         settle(p, "west")
-        p.act("slow", "east", "--to", "west", "--rate", os.environ.get("RATE", "1MB"))
         producer = Producer({"bootstrap.servers": p.east, "transactional.id": "pay", "linger.ms": 0, **QUIET})
-        producer.init_transactions(30)
-        for n in range(60):
-            producer.begin_transaction()
-            producer.produce("pay", f"{n} debit", partition=0)
-            producer.produce("pay", f"{n} credit " + "x" * 200_000, partition=1)
-            producer.commit_transaction(30)
-            if n == 4:
-                until(lambda: len(values(p.west, "pay", 2)) == 10, "the standby shows the first transactions")
+        producer.init_transactions(60)
+        for n in range(5):
+            transfer(producer, "calm", n)
+            transfer(producer, "pay", n)
+        until(lambda: len(values(p.west, "pay", 2)) == 10, "the standby shows the first transactions")
+        p.act("slow", "east", "--to", "west", "--rate", os.environ.get("RATE", "1MB"))
+        for n in range(5, 60):
+            transfer(producer, "pay", n)
         producer = Producer({"bootstrap.servers": p.east, **QUIET})
         producer.produce("pay", "plain", partition=0)
         need(producer.flush(30) == 0, "inconclusive: the plain record")
         if CONTROL:
-            settle(p, "west")
+            until(lambda: len(values(p.west, "pay", 2)) == 121, "the standby shows all")
         time.sleep(1)
         live = Counter(v.split()[0] for v in values(p.west, "pay", 2))
-        say(
-            "before the deletion the standby shows",
-            len(live),
-            "transactions,",
-            sum(n == 1 for n in live.values()),
-            "of them torn",
-        )
         east = admin(p.east)
-        east.delete_topics(["pay"])["pay"].result(30)
-        until(
-            lambda: "pay" in attempt("link", "deleted-topics", "--bootstrap-server", p.west, "--json").stdout,
-            "the kept copy",
-        )
-        say(p.command("link restore-topic", p.west, "--topic", "pay", "--as", "saved"))
-        seen = Counter(v.split()[0] for v in values(p.west, "saved", 2))
-        need(set(live) <= set(seen), "the restored topic lacks what the standby had shown")
+        for deleted in east.delete_topics(["pay", "calm"]).values():
+            deleted.result(60)
+        until(lambda: len(p.command("link deleted-topics", p.west)["topics"]) == 2, "the kept copies")
+
+        done = restore(p, "calm")
+        need(done.returncode == 0, f"a whole copy is refused: {done.stderr}")
+        need(len(restored(p, "calm")) == 10, "the whole copy lacks records")
+
+        done, named = restore(p, "pay"), []
+        say(done.stdout, done.stderr)
+        if done.returncode != 0:
+            need(not CONTROL and "only part of some transactions" in done.stderr, f"refused: {done.stderr}")
+            need("saved-pay" not in admin_topics(p), "a refused restore made the topic")
+            answer = p.command("link restore-topic", p.west, "--topic", "pay", "--as", "saved-pay", "--accept-partial")
+            named = answer["from"]["doubts"]["partial"]
+        log = restored(p, "pay")
+        seen = Counter(map(number, log))
+        need(all(seen[n] >= parts for n, parts in live.items()), "the restored topic lacks what the standby had shown")
         plain = seen.pop("plain", 0)
-        torn = [n for n, parts in seen.items() if parts == 1]
-        need(
-            not torn,
-            f"a read-committed consumer sees {len(seen)} transactions, {len(torn)} of them a debit without its credit",
-        )
-        return f"{len(seen)} transactions, all whole, and {plain} plain record after them"
+        debits = [int(number(m)) for m in log if m.value().endswith(b"debit")]
+        need(debits == list(range(60 if plain else len(debits))), f"commits that had arrived are hidden: {debits}")
+        listed = {
+            number(m)
+            for m in log
+            for row in named
+            if row["partition"] == m.partition() and row["first_offset"] <= m.offset() <= row["last_offset"]
+        }
+        torn = {n for n, parts in seen.items() if parts == 1}
+        need(torn <= listed, f"of {len(seen)} transactions, {len(torn - listed)} are half there, and nobody said so")
+        whole = {n for n, parts in live.items() if parts == 2}
+        need(not listed & whole, f"transactions below the recovery point are listed: {listed & whole}")
+        return f"{len(seen)} transactions, {len(torn)} partial, {len(listed)} listed"
 
 
-main(check, known="a debit without its credit")
+main(check)

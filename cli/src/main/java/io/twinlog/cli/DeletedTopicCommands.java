@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.call.DeletedTopics.Doubts;
 import io.twinlog.core.call.DeletedTopics.ListDeletedTopics;
 import io.twinlog.core.call.DeletedTopics.RestoreTopic;
 import io.twinlog.core.call.DeletedTopics.Summary;
@@ -69,14 +70,41 @@ final class DeletedTopicCommands {
         @Nullable
         String as;
 
+        @Option(
+                names = "--accept-partial",
+                description = "Restore it although it may hold only part of its last transactions, and list those.")
+        boolean acceptPartial;
+
         @Override
         protected void run(Remote cluster) {
             String name = Objects.requireNonNullElse(as, topic);
-            Summary restored = cluster.order(new RestoreTopic(topic, id, name));
+            Summary restored = cluster.order(new RestoreTopic(topic, id, name, acceptPartial));
             output.result(
                     Map.of("restored", name, "from", restored),
-                    () -> "Restored '" + name + "', with the offsets of " + Text.count(restored.groups(), "group")
-                            + ".");
+                    () -> "Restored '" + name + "', with the offsets of " + Text.count(restored.groups(), "group") + "."
+                            + toReconcile(restored.doubts()));
+        }
+
+        private static String toReconcile(@Nullable Doubts doubts) {
+            if (doubts == null) {
+                return "";
+            }
+            String table = Text.table(
+                    doubts.partial(),
+                    Integer.MAX_VALUE,
+                    each -> List.of(
+                            String.valueOf(each.producerId()),
+                            each.partition(),
+                            each.transactions(),
+                            each.firstOffset(),
+                            each.lastOffset()),
+                    "PRODUCER",
+                    "PARTITION",
+                    "TRANSACTIONS",
+                    "FIRST OFFSET",
+                    "LAST OFFSET");
+            return (doubts.unread().isEmpty() ? "" : " Partitions " + doubts.unread() + " could not be checked.")
+                    + (table.isEmpty() ? "" : " Other partitions may lack their part of these transactions:\n" + table);
         }
     }
 

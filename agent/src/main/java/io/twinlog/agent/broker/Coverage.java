@@ -3,6 +3,7 @@ package io.twinlog.agent.broker;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.point.Mark;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ public interface Coverage {
     /** Where the point lies in a partition; null if no point of the followed generation has marked it. */
     @Nullable
     Position marked(Link link, PartitionId partition);
+
+    /** The whole mark, which covers nothing if there is none. */
+    Mark mark(Link link, PartitionId partition);
 
     /** Whether a batch lies below the point. A shadow's partition is named with {@code Shadow.pointId()}. */
     boolean covers(Link link, PartitionId partition, long offset, int leaderEpoch);

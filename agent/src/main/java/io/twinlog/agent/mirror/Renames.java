@@ -56,6 +56,11 @@ public final class Renames implements Component {
         this.broker = broker;
         flusher = broker.threads().loop("renames");
         broker.calls().serve(EndTransactions.class, Access.NODE, (call, caller) -> endTransactions(call));
+        broker.calls()
+                .serve(
+                        KeptTails.ReadTails.class,
+                        Access.NODE,
+                        (call, caller) -> KeptTails.read(leadersOfKept(call.topicId()), call));
     }
 
     /** Kafka is about to load the logs, and would take those that were renamed meanwhile for strays. */
@@ -183,14 +188,18 @@ public final class Renames implements Component {
         }
     }
 
+    private List<Leader> leadersOfKept(UUID topicId) {
+        return Leader.of(
+                broker,
+                view -> Stream.ofNullable(view.image().topics().getTopic(LinkView.kafkaId(topicId)))
+                        .filter(topic -> topic.name().startsWith(DeletedTopics.PREFIX))
+                        .toList());
+    }
+
     private Steps.Reconciled endTransactions(EndTransactions call) {
         Set<PartitionId> done = new HashSet<>();
         List<Suffix> ranges = new ArrayList<>();
-        for (Leader leader : Leader.of(
-                broker,
-                view -> Stream.ofNullable(view.image().topics().getTopic(LinkView.kafkaId(call.topicId())))
-                        .filter(topic -> topic.name().startsWith(DeletedTopics.PREFIX))
-                        .toList())) {
+        for (Leader leader : leadersOfKept(call.topicId())) {
             leader.exclusive(() -> true, () -> leader.abortBelow(Long.MAX_VALUE));
             long end = leader.log().logEndOffset();
             if (leader.leads() && leader.followersReach(end)) {

@@ -199,7 +199,8 @@ final class ReplicaCoverage implements Coverage {
         return records;
     }
 
-    private Mark mark(Link link, PartitionId partition) {
+    @Override
+    public Mark mark(Link link, PartitionId partition) {
         StoredPoint point = point(link);
         Mark mark = point.mark(partition);
         // A partition that is cut late belongs to the generation before the one that its link writes.

@@ -1,6 +1,7 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -13,6 +14,7 @@ import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Mark;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Digest;
@@ -65,8 +67,16 @@ final class DeletedCopies {
                 empty.add(copy.id());
             } else {
                 successor(metadata, copy.id())
-                        .ifPresent(id -> kept.add(
-                                new Kept(id, link.name(), copy.name(), copy.id(), now, copy.settings(), held, null)));
+                        .ifPresent(id -> kept.add(new Kept(
+                                id,
+                                link.name(),
+                                copy.name(),
+                                copy.id(),
+                                now,
+                                copy.settings(),
+                                held,
+                                null,
+                                marks(link, copy))));
             }
         }
         if (!empty.isEmpty()) {
@@ -77,6 +87,13 @@ final class DeletedCopies {
             record(link, kept, now);
             rename(link, kept);
         }
+    }
+
+    private Map<Integer, Mark> marks(Link link, TopicSpec copy) {
+        Coverage coverage = broker.service(Coverage.class);
+        return Orphans.partitions(List.of(copy)).stream()
+                .filter(partition -> coverage.marked(link, partition) != null)
+                .collect(Collectors.toMap(PartitionId::index, partition -> coverage.mark(link, partition)));
     }
 
     static Optional<UUID> successor(LocalMetadata metadata, UUID topic) {

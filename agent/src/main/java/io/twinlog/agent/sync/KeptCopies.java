@@ -14,6 +14,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.DeletedTopics;
+import io.twinlog.core.call.DeletedTopics.Doubts;
 import io.twinlog.core.call.DeletedTopics.GroupOffset;
 import io.twinlog.core.call.DeletedTopics.Kept;
 import io.twinlog.core.call.DeletedTopics.Summary;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
 
 /** On the driver: lists, restores and ends the copies that {@link DeletedCopies} set aside, whatever the links' roles. */
 final class KeptCopies {
@@ -60,8 +62,9 @@ final class KeptCopies {
                 .serveOnDriver(
                         DeletedTopics.ListDeletedTopics.class,
                         Access.READ,
-                        (call, caller) -> new DeletedTopics.Summaries(
-                                present().stream().map(KeptCopies::summary).toList()));
+                        (call, caller) -> new DeletedTopics.Summaries(present().stream()
+                                .map(kept -> summary(kept, null))
+                                .toList()));
         broker.calls().serveOnDriver(DeletedTopics.RestoreTopic.class, Access.OPERATE, this::restore);
     }
 
@@ -71,7 +74,7 @@ final class KeptCopies {
                 .toList();
     }
 
-    private static Summary summary(Kept kept) {
+    private static Summary summary(Kept kept, @Nullable Doubts doubts) {
         return new Summary(
                 LinkView.kafkaId(kept.topicId()).toString(),
                 kept.link(),
@@ -84,7 +87,8 @@ final class KeptCopies {
                 Objects.requireNonNullElse(kept.offsets(), List.<GroupOffset>of()).stream()
                         .map(GroupOffset::group)
                         .distinct()
-                        .count());
+                        .count(),
+                doubts);
     }
 
     private static long expiresMs(Kept kept, Duration retention) {
@@ -189,20 +193,27 @@ final class KeptCopies {
         Kept kept = chosen.offsets() != null
                 ? chosen
                 : collectOffsets(chosen.link(), List.of(chosen)).get(0);
-        restoreOffsets(rename, Objects.requireNonNull(kept.offsets()), endTransactions(kept));
+        // This also waits for the leaders.
+        Map<Integer, Long> ends = endTransactions(kept);
+        Doubts doubts = new PartialCommits(metadata).find(kept);
+        if (doubts.any() && !call.acceptPartial()) {
+            throw PartialCommits.refusal(doubts);
+        }
+        restoreOffsets(rename, Objects.requireNonNull(kept.offsets()), ends);
         metadata.change(new ControllerCalls.RestoreKept(rename, false));
         record(
                 kept,
                 "restore",
-                caller.principal() + " restored the deleted " + kept.topic() + " as " + call.name() + ".");
+                caller.principal() + " restored the deleted " + kept.topic() + " as " + call.name() + "."
+                        + (doubts.any() ? " " + PartialCommits.describe(doubts) : ""));
         notes.remove(List.of(kept));
-        return summary(kept);
+        return summary(kept, doubts);
     }
 
     private Kept choose(DeletedTopics.RestoreTopic call) {
         List<Kept> matching = present().stream()
                 .filter(kept -> kept.topic().equals(call.topic()))
-                .filter(kept -> call.id() == null || summary(kept).id().equals(call.id()))
+                .filter(kept -> call.id() == null || summary(kept, null).id().equals(call.id()))
                 .toList();
         if (matching.isEmpty()) {
             throw new Refusal("This cluster keeps no such copy of " + call.topic()

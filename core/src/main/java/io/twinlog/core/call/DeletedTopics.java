@@ -1,6 +1,7 @@
 package io.twinlog.core.call;
 
 import io.twinlog.core.link.Internal;
+import io.twinlog.core.point.Mark;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public interface DeletedTopics {
      * @param topic its name when it was deleted
      * @param ranges what its partitions held, as far as their leaders said
      * @param offsets its groups' last offsets; null for the few seconds until they are collected
+     * @param marks where the recovery point lay, by partition; null before release 0.3.1
      */
     record Kept(
             UUID id,
@@ -28,16 +30,36 @@ public interface DeletedTopics {
             long deletedMs,
             Map<String, String> settings,
             List<Suffix> ranges,
-            @Nullable List<GroupOffset> offsets) {
+            @Nullable List<GroupOffset> offsets,
+            @Nullable Map<Integer, Mark> marks) {
         public Kept with(List<GroupOffset> collected) {
-            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected);
+            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks);
         }
     }
 
     /** @param coordinator the group's partition of the offsets log */
     record GroupOffset(String group, int coordinator, int partition, long offset, String metadata) {}
 
-    record Summary(String id, String link, String topic, long deletedMs, long expiresMs, long offsets, long groups) {}
+    /** @param doubts only in the answer to a restore, from release 0.3.1 */
+    record Summary(
+            String id,
+            String link,
+            String topic,
+            long deletedMs,
+            long expiresMs,
+            long offsets,
+            long groups,
+            @Nullable Doubts doubts) {}
+
+    /** One producer's last commits in a partition, of which other partitions may lack their part. */
+    record Partial(long producerId, int partition, int transactions, long firstOffset, long lastOffset) {}
+
+    /** @param unread the partitions that could not be checked */
+    record Doubts(List<Partial> partial, List<Integer> unread) {
+        public boolean any() {
+            return !partial.isEmpty() || !unread.isEmpty();
+        }
+    }
 
     record ListDeletedTopics() implements Call<Summaries> {}
 
@@ -48,6 +70,8 @@ public interface DeletedTopics {
      *
      * @param id chooses among several of one name; null if there is only one
      * @param name the name that it gets
+     * @param acceptPartial whether to go on in spite of {@link Doubts}
      */
-    record RestoreTopic(String topic, @Nullable String id, String name) implements Call<Summary> {}
+    record RestoreTopic(String topic, @Nullable String id, String name, boolean acceptPartial)
+            implements Call<Summary> {}
 }

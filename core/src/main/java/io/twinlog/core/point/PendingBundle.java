@@ -100,9 +100,11 @@ final class PendingBundle {
         return round != null && round - readIn.getOrDefault(partition, round) > 0;
     }
 
+    /** A topic without its first partition is deleted. No mark of it may go on, now that none waits for the others. */
     void forget(Set<PartitionId> gone) {
         Stream.of(members, marks.keySet(), unmarked, missing, missingInputs.keySet())
-                .forEach(set -> set.removeAll(gone));
+                .forEach(set -> set.removeIf(
+                        partition -> gone.contains(partition) || gone.contains(new PartitionId(partition.topic(), 0))));
     }
 
     private static PendingBundle unite(List<PendingBundle> group) {

@@ -35,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,6 +262,7 @@ public final class Round {
         }
         found.optional.keySet().removeIf(partition -> needed.contains(partition) || !sameLeader(now, partition));
         Set<PartitionId> gone = asked.stream()
+                .flatMap(partition -> Stream.of(partition, new PartitionId(partition.topic(), 0)))
                 .filter(partition -> now.leader(partition) == null)
                 .collect(Collectors.toSet());
         return found.delta(

@@ -83,6 +83,24 @@ class PendingPointsTest {
     }
 
     @Test
+    void noPartitionOfADeletedTopicGoesOnWithoutTheOthers() {
+        UUID topic = new UUID(1, 3);
+        PartitionId behind = new PartitionId(topic, 1);
+        PartitionId ahead = new PartitionId(topic, 2);
+        Mark mark = new Mark(10, 1, 0);
+        add(
+                1,
+                new Bundle(Set.of(DATA, behind, ahead), Positions.NONE, false),
+                Map.of(DATA, mark, behind, mark, ahead, mark));
+        replicate(target -> !target.partition().equals(behind));
+
+        Set<PartitionId> gone = Set.of(behind, new PartitionId(topic, 0));
+        pending.add(new PointDelta(Marks.NONE, Marks.NONE, List.of(), false, gone, 0), 2);
+
+        assertThat(pending.takeUsable().marks()).containsOnlyKeys(DATA, LOG);
+    }
+
+    @Test
     void aMarkFromBeforeTheHoldDoesNotStandInForWhatTheSameRoundHadRead() {
         PartitionId source = new PartitionId(new UUID(4, 4), 0);
         add(1, new Bundle(WRITTEN, Positions.NONE, true), Map.of());

@@ -1,0 +1,82 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.mirror.KeptTails;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.DeletedTopics.Doubts;
+import io.twinlog.core.call.DeletedTopics.Kept;
+import io.twinlog.core.call.DeletedTopics.Partial;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.Tail;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the commits of which a kept copy may hold only a part. The rest went with the topic, and what they wrote to other
+ * topics stands, so only the operator can say what is to become of them.
+ */
+final class PartialCommits {
+    private final LocalMetadata metadata;
+
+    PartialCommits(LocalMetadata metadata) {
+        this.metadata = metadata;
+    }
+
+    /** Blocks. */
+    Doubts find(Kept kept) {
+        int partitions = metadata.topic(kept.id()).orElseThrow().partitions().size();
+        if (partitions == 1) {
+            return new Doubts(List.of(), List.of());
+        }
+        Map<Integer, Tail> tails = read(kept, Map.of());
+        if (tails.size() == partitions && !partial(tails).isEmpty()) {
+            tails.putAll(read(kept, Tail.arrived(tails.values())));
+        }
+        return new Doubts(
+                partial(tails),
+                IntStream.range(0, partitions)
+                        .filter(index -> !tails.containsKey(index))
+                        .boxed()
+                        .toList());
+    }
+
+    private static List<Partial> partial(Map<Integer, Tail> tails) {
+        return tails.values().stream().flatMap(tail -> tail.partial().stream()).toList();
+    }
+
+    private Map<Integer, Tail> read(Kept kept, Map<Long, Integer> arrived) {
+        var call = new KeptTails.ReadTails(kept.id(), Objects.requireNonNullElse(kept.marks(), Map.of()), arrived);
+        Map<Integer, Tail> tails = new TreeMap<>();
+        try {
+            metadata.askEveryBroker(call)
+                    .forEach(answer -> answer.tails().forEach(tail -> tails.put(tail.partition(), tail)));
+            return tails;
+        } catch (Unsupported inMidUpgrade) {
+            return tails;
+        }
+    }
+
+    static Refusal refusal(Doubts doubts) {
+        return new Refusal(describe(doubts)
+                + " Nothing was restored; --accept-partial restores all that arrived, and lists what to reconcile.");
+    }
+
+    static String describe(Doubts doubts) {
+        List<String> partial = doubts.partial().stream()
+                .map(each -> "producer %d's in partition %d at offsets %d to %d"
+                        .formatted(each.producerId(), each.partition(), each.firstOffset(), each.lastOffset()))
+                .toList();
+        List<String> unread = doubts.unread().stream().map(String::valueOf).toList();
+        return ((partial.isEmpty()
+                                ? ""
+                                : "The copy may hold only part of some transactions: " + Names.some(partial) + ". ")
+                        + (unread.isEmpty()
+                                ? ""
+                                : "Partitions " + Names.some(unread) + " could not be checked for partial transactions:"
+                                        + " they are too long, or a broker runs an earlier release."))
+                .strip();
+    }
+}
