@@ -22,7 +22,7 @@ By reading, the same gap hid a backup from a rejoin: after an acceptance the old
 
 ## Test
 
-`cases/links/accepted_while_away.py`, which was an expected failure, and `StampsTest`.
+`cases/links/accepted_while_away.py`, which was an expected failure, and `StampsTest`. In the protocol's simulation, `ACCEPTS_AT_THE_NAMED_STAMP` breaks `ONE_CHOICE_A_RESTORE`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The standby tells the witness its stamp, and both name it with each grant. A bro
 standby reports as no different, and all at `accept-restore`. A broker goes by the lowest stamp that it was named in the generation, so metadata that is only late closes nothing for long.
 
 Waiting for the standby after each restart would have broken the promise that a writer needs only one of the two. Refusing the lease would have stopped the partitions that do not differ.
-No grant or seal has changed, so the protocol's simulation has no new rule.
+The protocol's simulation runs the real grants and `NamedStamps` against `KNOWN_BACKUP_TAKES_NO_RECORDS`. It breaks when either grantor names no stamp. Raising the stamps is a stand-in there.
 
 A backup that is newer than the standby's last word to the witness still writes behind a cut line. It hears just what a writer hears that has only restarted.
 

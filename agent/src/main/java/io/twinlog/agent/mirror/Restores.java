@@ -17,6 +17,7 @@ import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.AcceptedRestore;
+import io.twinlog.core.lease.NamedStamps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
@@ -70,8 +71,8 @@ public final class Restores {
     private final Map<UUID, Known> seen = new ConcurrentHashMap<>();
     /** On the standby: for how many turns each link's stored stamp has stood still. */
     private final Map<UUID, Still> still = new ConcurrentHashMap<>();
-    /** On the writer: the lowest stamp that a grantor has named, so that metadata which is only late soon reaches it. */
-    private final Map<UUID, Known> named = new ConcurrentHashMap<>();
+
+    private final NamedStamps named = new NamedStamps();
 
     private final AtomicLong namings = new AtomicLong();
 
@@ -345,15 +346,7 @@ public final class Restores {
 
     /** On the writer, from a grantor. It comes before the lease, so a backup takes no write even behind a cut line. */
     public void standbyHas(Link link, long stamp) {
-        Known before = named.get(link.spec().id());
-        Known after = named.merge(
-                link.spec().id(),
-                new Known(link.generation(), stamp),
-                (old, next) -> next.generation() > old.generation()
-                                || (next.generation() == old.generation() && next.stamp() < old.stamp())
-                        ? next
-                        : old);
-        if (!after.equals(before)) {
+        if (named.heard(link, stamp)) {
             namings.incrementAndGet();
         }
     }
@@ -363,7 +356,7 @@ public final class Restores {
         long own = stamp(view, link);
         return LongStream.concat(
                         held(view, link).filter(held -> held.same() != null).mapToLong(Held::standbyStamp),
-                        LongStream.of(link.state().inOffice() ? Known.of(named, link) : 0))
+                        LongStream.of(named.required(link)))
                 .filter(standbys -> standbys > own)
                 .max();
     }

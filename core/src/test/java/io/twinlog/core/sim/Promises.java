@@ -44,6 +44,10 @@ final class Promises {
         SUCCESS_ONLY_IF_WRITING,
         /** P5: a take-back keeps open transactions only if nobody has written since, or ended them. */
         RESUMES_ONLY_IF_UNTOUCHED,
+        /** A restored writer takes no records if both grantors have seen a later stamp, until the operator has chosen. */
+        KNOWN_BACKUP_TAKES_NO_RECORDS,
+        /** Only a writer that was restored is taken for a backup, and not again once that is accepted. */
+        ONE_CHOICE_A_RESTORE,
         /** A call fails only with a refusal or for want of an answer. */
         ONLY_CLEAR_ERRORS,
         /** Every promotion is in the history of the cluster that it made the writer. */
@@ -71,6 +75,7 @@ final class Promises {
     int resumed;
     int automatic;
     int timedOut;
+    boolean backupHeldLease;
     private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
     boolean oneWriterWaived;
@@ -150,6 +155,7 @@ final class Promises {
         for (SimBroker broker : cluster.brokers) {
             if (broker.acceptsWrites()) {
                 writer = broker;
+                world.stamps.check(broker);
                 if (broker.view.link() != null) {
                     written.merge(broker.view.link().generation(), 1L, Long::sum);
                 }

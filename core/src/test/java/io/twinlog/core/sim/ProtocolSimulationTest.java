@@ -36,6 +36,7 @@ class ProtocolSimulationTest {
         LongAdder automatic = new LongAdder();
         LongAdder resumed = new LongAdder();
         LongAdder waived = new LongAdder();
+        LongAdder leasedBackups = new LongAdder();
         LongAdder timedOut = new LongAdder();
         List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
@@ -48,6 +49,7 @@ class ProtocolSimulationTest {
                     automatic.add(promises.automatic);
                     resumed.add(promises.resumed);
                     timedOut.add(promises.timedOut);
+                    leasedBackups.add(promises.backupHeldLease ? 1 : 0);
                     waived.add(promises.oneWriterWaived ? 1 : 0);
                     return promises.violation == null ? null : "seed " + seed + ": " + promises.violation;
                 })
@@ -55,8 +57,8 @@ class ProtocolSimulationTest {
                 .toList();
 
         System.out.printf(
-                "%d seeds, %s switchovers, %s failovers (%s automatic), %s handovers taken back, %s clusters that forgot, %s runs with P2 waived%n",
-                SEEDS, switchovers, failovers, automatic, takenBack, restores, waived);
+                "%d seeds, %s switchovers, %s failovers (%s automatic), %s handovers taken back, %s clusters that forgot, %s runs with a known backup on a lease, %s runs with P2 waived%n",
+                SEEDS, switchovers, failovers, automatic, takenBack, restores, leasedBackups, waived);
         assertThat(broken).isEmpty();
         assertThat(switchovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
@@ -64,6 +66,7 @@ class ProtocolSimulationTest {
         assertThat(automatic.sum()).isGreaterThan(SEEDS / 100);
         assertThat(takenBack.sum()).isGreaterThan(resumed.sum());
         assertThat(resumed.sum()).isPositive();
+        assertThat(leasedBackups.sum()).isGreaterThan(SEEDS / 200);
         assertThat(timedOut.sum()).isGreaterThan(SEEDS / 200);
     }
 

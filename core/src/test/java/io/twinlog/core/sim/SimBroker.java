@@ -13,6 +13,7 @@ import io.twinlog.core.flip.Driver;
 import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
+import io.twinlog.core.lease.NamedStamps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Event;
@@ -49,6 +50,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     long confinedUntil;
 
     final PeerRoutes peerRoutes;
+    final NamedStamps named = new NamedStamps();
 
     private final World world;
     private final LeaseKeeper leases;
@@ -68,9 +70,14 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         Network network = world.network.from(this);
         peerRoutes = new PeerRoutes(network, this, this);
         leases = new LeaseKeeper(network, this, this);
+        leases.onStamp(named::heard);
         driver = new Driver(network, this, this, leases, this, world::randomId);
         driver.serveOn(this);
-        serve(LeaseCalls.AskStandby.class, Driver.Audience.NODE_AT_ANY_BROKER, (ask, by) -> leases.grant(ask));
+        serve(
+                LeaseCalls.AskStandby.class,
+                Driver.Audience.NODE_AT_ANY_BROKER,
+                (ask, by) -> leases.grant(ask)
+                        .thenApply(grant -> world.stamps.weaken(grant, Weakening.STANDBY_NAMES_NO_STAMP)));
         peerRoutes.start();
         leases.start();
         driver.start();
@@ -119,6 +126,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
                 && (leases.holds(link.spec().id(), link.generation())
                         || (world.weakened(Weakening.LEASELESS)
                                 && link.state().arming().grantsItself()));
+    }
+
+    /** If so, its partitions take no records, whatever lease it holds. */
+    boolean lacksStamp() {
+        return view.link() != null && named.required(view.link()) > SimStamps.of(view);
     }
 
     boolean sendsHeartbeats() {

@@ -74,9 +74,10 @@ final class SimWitness {
                             ? new AskWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting())
                             : ask);
             hasGranted |= grant.granted();
-            return grant;
+            return world.stamps.weaken(grant, Weakening.WITNESS_NAMES_NO_STAMP);
         }
         TellWitness told = (TellWitness) call;
+        world.stamps.told(this, told);
         if (told.boot() != null) {
             introductions.add(told);
         }

@@ -22,6 +22,12 @@ enum Weakening {
     WITNESS_GRANTS_BOTH,
     /** A writer stays in office although its standby knows a later term. Nobody writes again. */
     RESTORED_WRITER_STAYS,
+    /** The witness's grants leave out the standby's stamp. */
+    WITNESS_NAMES_NO_STAMP,
+    /** The standby's grants leave it out. */
+    STANDBY_NAMES_NO_STAMP,
+    /** An acceptance goes on at the stamp that a grantor named, although the standby may be further. */
+    ACCEPTS_AT_THE_NAMED_STAMP,
     /** A failover waits out the lease of the standby's own settings, whatever the writer asked for. */
     STANDBYS_LEASE_WAITED_OUT,
     /** An automatic failover counts the loss until the last grant, and not until that lease ended. */
@@ -62,6 +68,9 @@ enum Weakening {
                     STORED_STATE_GRANTS,
                     NEW_CLUSTER_IS_OPEN,
                     WITNESS_GRANTS_BOTH,
+                    WITNESS_NAMES_NO_STAMP,
+                    STANDBY_NAMES_NO_STAMP,
+                    ACCEPTS_AT_THE_NAMED_STAMP,
                     RESTORED_WRITER_STAYS -> World.Theme.FORGETTING;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE, HOLD_GRANTS, WITNESS_SEALS_ANYWAY ->
                 World.Theme.UNATTENDED;
@@ -74,6 +83,8 @@ enum Weakening {
             case RESTORED_WRITER_STAYS -> Promises.Invariant.CONVERGES;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> Promises.Invariant.AUTOMATIC_ONLY_WITHIN_BOUND;
             case HOLD_GRANTS, WITNESS_SEALS_ANYWAY -> Promises.Invariant.UNORDERED_SEAL_STOPS_NO_WRITER;
+            case WITNESS_NAMES_NO_STAMP, STANDBY_NAMES_NO_STAMP -> Promises.Invariant.KNOWN_BACKUP_TAKES_NO_RECORDS;
+            case ACCEPTS_AT_THE_NAMED_STAMP -> Promises.Invariant.ONE_CHOICE_A_RESTORE;
             case REHEARSAL_PASSES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
             default -> Promises.Invariant.ONE_WRITER;

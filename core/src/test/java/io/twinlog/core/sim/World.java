@@ -45,6 +45,7 @@ final class World {
     final SimOperator operator;
     final Faults faults;
     final Forgetting forgetting = new Forgetting(this);
+    final SimStamps stamps = new SimStamps(this);
     final SimCluster east = new SimCluster(this, "east", true);
     final SimCluster west = new SimCluster(this, "west", false);
     final Map<String, SimWitness> witnesses = new TreeMap<>();
@@ -95,6 +96,9 @@ final class World {
 
         begin();
         operator.start();
+        if (theme == Theme.FORGETTING) {
+            stamps.start();
+        }
         clock.after(pick(0, 5000, 5000), faults::start);
         if (theme != Theme.FAULTS) {
             for (int left = pick(1, 1, 2, 4); left > 0; left--) {
@@ -163,6 +167,7 @@ final class World {
                 && !writer.image.attachments().containsKey("outbox")
                 && !writer.peer().image.attachments().containsKey("outbox")
                 && writer.brokers.stream().allMatch(SimBroker::acceptsWrites)
+                && writer.brokers.stream().noneMatch(SimBroker::lacksStamp)
                 && writer.peer().brokers.stream().noneMatch(SimBroker::acceptsWrites);
     }
 
