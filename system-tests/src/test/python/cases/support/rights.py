@@ -25,8 +25,7 @@ def topic(keys, cluster, name, values=()):
     create_topic(keys.root[cluster], NewTopic(name, 1, keys.p.brokers))
     if values:
         port = keys.p.layout["clusters"][cluster]["brokers"][0]["ports"]["DIRECT"]
-        password = [line for line in open(f"{keys.dir}/operator.properties") if "jaas" in line][0].split('"')[3]
-        write(f"127.0.0.1:{port}", name, values, **keys.login("operator", password))
+        write(f"127.0.0.1:{port}", name, values, **keys.operators_login())
 
 
 def reads(keys, cluster, user, name, password=PASSWORD):
@@ -75,13 +74,20 @@ def linked(keys, name="eu", writer="east", standby="west", *more):
         if made.returncode == 0:
             break
     need(made.returncode == 0, f"inconclusive: link create: {made.stderr}")
-    until(lambda: keys.problems(standby, name)[0] == 0, "the standby is ready", 90)
+    await_ready(keys, standby, name)
+
+
+def await_ready(keys, standby, link):
+    try:
+        until(lambda: keys.problems(standby, link)[0] == 0, "the standby is ready", 90)
+    except Short as late:
+        raise Short(f"{late}; check says {keys.problems(standby, link)[1]}") from None
 
 
 def alter(keys, writer, *change):
     keys.p.command("link alter", direct(keys, writer), *change, "--drop-in-use", *keys.operator)
     time.sleep(3)
-    until(lambda: keys.problems("west" if writer == "east" else "east", "eu")[0] == 0, "the standby is ready", 90)
+    await_ready(keys, "west" if writer == "east" else "east", "eu")
 
 
 def crossed(keys, user):

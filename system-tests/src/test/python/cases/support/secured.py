@@ -59,6 +59,10 @@ class Keys:
             **QUIET,
         }
 
+    def operators_login(self):
+        jaas = next(line for line in open(f"{self.dir}/operator.properties") if "jaas" in line)
+        return self.login("operator", jaas.split('"')[3])
+
     def set_password(self, cluster, user, password):
         change = UserScramCredentialUpsertion(
             user, ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096), password.encode()

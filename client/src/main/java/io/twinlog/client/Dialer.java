@@ -23,12 +23,15 @@ public interface Dialer {
     /** From a Kafka client's settings. */
     static Dialer of(Supplier<? extends Map<?, ?>> settings) {
         AtomicReference<ChannelBuilder> lastClosed = new AtomicReference<>();
+        Credentials.Versions versions = new Credentials.Versions();
         return () -> {
             Map<Object, Object> all = new HashMap<>(settings.get());
             all.putIfAbsent(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "unused:1");
             AdminClientConfig config = new AdminClientConfig(all, false) {};
             checkLogin(config);
-            return new KeptLogin(ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()), lastClosed);
+            Credentials credentials = versions.of(all);
+            return new KeptLogin(
+                    ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()), credentials, lastClosed);
         };
     }
 

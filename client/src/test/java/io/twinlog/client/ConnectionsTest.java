@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.UnsupportedCallbackException;
 import org.apache.kafka.common.network.Selectable;
@@ -33,6 +34,26 @@ class ConnectionsTest {
             broker.forgetOpenConnections();
             Thread.sleep(300);
 
+            ask(connections, broker);
+
+            assertThat(broker.accepted).hasSize(2);
+        }
+    }
+
+    @Test
+    void givesAConnectionUpOnlyOnceNewerSettingsHaveHadAnAnswer() throws Exception {
+        AtomicReference<String> name = new AtomicReference<>("first");
+        try (FakeBroker broker = new FakeBroker();
+                FakeBroker other = new FakeBroker();
+                Connections connections = new Connections(Dialer.of(() -> Map.of("client.id", name.get())))) {
+            ask(connections, broker);
+            name.set("second");
+            connections.dialer().channelBuilder().close();
+            ask(connections, broker);
+            assertThat(broker.accepted).hasSize(1);
+
+            ask(connections, other);
+            ask(connections, broker);
             ask(connections, broker);
 
             assertThat(broker.accepted).hasSize(2);

@@ -1,0 +1,27 @@
+# Connections kept the old login after a rotation
+
+IDs: op2-2
+State: fixed
+Found by: a model testing the operator's tools
+
+## How it showed
+
+The clusters were moved to a second login, as the manual says, and the first was deleted with its ACLs. Mirroring stopped for 50 s and for 110 s. Losing the witness then stopped all writes, and a switchover was refused.
+
+## Cause
+
+A connection keeps the login with which it was made. A refusal is an ordinary answer, so the connection went back to its pool, and pings kept it open.
+
+## Fix
+
+Each connection notes the version of its settings and key store. It is given up once a connection with a later version has had an answer (`Credentials`). Brokers already try a new connection every five seconds.
+
+To close connections at the change itself would have stopped mirroring for a mistyped password. To close them at a refusal would have left a pause.
+
+## Test
+
+`cases/permissions/peer_login_rotates.py`, and `ConnectionsTest`.
+
+## Cost
+
+Each change of `peer.*` makes the feeds connect and align again. A new login that works, but lacks its ACLs, now stops mirroring within seconds, and not at the next reconnection.
