@@ -1,5 +1,6 @@
 """With allow.everyone.if.no.acl.found=true and a link of all topics but only some groups, a wildcard grant crosses.
-It must neither close the standby's own topics to others, nor open the log of its own groups' offsets."""
+It must neither close the standby's own topics to others, nor open the log of its own groups' offsets.
+A linked topic whose only grants do not cross must be closed on the standby too."""
 
 import time
 
@@ -12,9 +13,11 @@ from confluent_kafka.admin import (
     ResourceType,
 )
 
-from lib import main, need, pair, until
-from rights import PASSWORD, crossed, linked, reads, topic
+from lib import Short, main, need, pair, until
+from rights import PASSWORD, crossed, linked, reads, topic, unset
 from secured import Keys
+
+PLACEHOLDER = "twinlog-placeholder"
 
 
 def check():
@@ -30,16 +33,24 @@ def check():
             # The sandbox's wildcard grants would close every topic.
             keys.root[cluster].delete_acls([wide])[wide].result(30)
             for name in ("eu.pay", "eu.left", "__consumer_offsets", "__transaction_state"):
-                if name != "eu.left" or cluster == "east":
-                    keys.grant(cluster, "twinlog", "TOPIC", name, "READ")
+                keys.grant(cluster, "twinlog", "TOPIC", name, "READ")
         keys.set_password("west", "local-app", PASSWORD)
         keys.set_password("east", "etl", PASSWORD)
         everything = ("--topics", ".*", "--exclude-topics", "west-.*")
         linked(keys, "eu", "east", "west", "--exclude-principals", "local-app", *everything)
         need(reads(keys, "west", "local-app", "west-only"), "inconclusive: a topic without ACLs is not open")
+        wrong = []
+        topic(keys, "east", "eu.audit", ["finding"])
+        until(lambda: "eu.audit" in keys.root["west"].list_topics(timeout=10).topics, "the topic crosses")
+        keys.grant("east", "twinlog", "TOPIC", "eu.audit", "READ")
+        until(lambda: not reads(keys, "east", "etl", "eu.audit"), "the writer closes it")
+        try:
+            until(lambda: not reads(keys, "west", "etl", "eu.audit"), "it is closed", 20)
+        except Short:
+            wrong.append("a topic that the writer has closed is open to everyone on the standby")
+        keys.grant("west", "twinlog", "TOPIC", "eu.audit", "READ")
         keys.grant("east", "etl", "TOPIC", "*", "READ")
         crossed(keys, "etl")
-        wrong = []
         if not reads(keys, "west", "local-app", "west-only"):
             wrong.append("a grant to another user made west refuse its own application its unlinked topic")
         consumer = Consumer({"bootstrap.servers": p.west, "group.id": "probe", **keys.login("etl", PASSWORD)})
@@ -49,6 +60,10 @@ def check():
         p.command("link alter", p.east, "--exclude-topics", "west-.*|eu\\.left", "--drop-in-use", *keys.operator)
         time.sleep(3)
         until(lambda: keys.problems("west", "eu")[0] == 0, "the standby is ready", 90)
+        # Only the wildcard grant that has ended there is to close it.
+        unset(keys, "west", "twinlog", "TOPIC", "eu.left", "READ")
+        unset(keys, "west", PLACEHOLDER, "TOPIC", "eu.left", "DESCRIBE", permission="DENY")
+        until(lambda: "eu.left" not in str([keys.grants("west", user) for user in ("twinlog", PLACEHOLDER)]), "both go")
         if reads(keys, "west", "local-app", "eu.left"):
             wrong.append("a topic that left the link passes for one without ACLs")
         need(not wrong, wrong)

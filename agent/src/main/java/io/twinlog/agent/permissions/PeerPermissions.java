@@ -13,7 +13,9 @@ import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.Placeholders;
 import io.twinlog.core.permissions.Update;
+import io.twinlog.core.readiness.SettingRule;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.AccessEntry;
 import java.time.Duration;
@@ -133,6 +135,10 @@ final class PeerPermissions {
         MergePlan plan = new MergePlan(links, staying, offer.writes(), ledger);
         List<Update> updates = plan.between(local.permissions(), theirs);
         Map<String, String> refused = apply(updates);
+        if (allowsEveryone()) {
+            refused.putAll(send(
+                    Placeholders.missing(plan, local.permissions(), broker.clusterId(), System.currentTimeMillis())));
+        }
         if (!revocations.isEmpty()
                 && updates.stream()
                         .noneMatch(update -> update.widens() && update.next().kind() == AccessEntry.Kind.ACL)) {
@@ -146,6 +152,12 @@ final class PeerPermissions {
         settled = inputs;
         settledNanos = System.nanoTime();
         merged = offer.revision();
+    }
+
+    private boolean allowsEveryone() {
+        return Boolean.parseBoolean(
+                String.valueOf(broker.server().config().originals().get(SettingRule.EVERYONE_ALLOWED))
+                        .trim());
     }
 
     private Offers.Offer fetch(boolean committed) {

@@ -108,7 +108,7 @@ public record Reach(List<LinkSpec> links, Departures departures) {
         }
         if (!ofTopics(acl)) {
             boolean same = links.stream().anyMatch(link -> link.groups().equals(next.groups()));
-            return same || !AccessScope.mayInclude(next.groups(), prefix) ? List.of() : List.of(prefix + "*");
+            return same || !AccessScope.reaches(next.groups(), prefix) ? List.of() : List.of(prefix + "*");
         }
         return topics.stream()
                 .filter(name ->

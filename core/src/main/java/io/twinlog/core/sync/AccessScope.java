@@ -99,11 +99,6 @@ public record AccessScope(LinkSpec link, List<Link> links, Set<String> superUser
                 && filter.exclude().stream().noneMatch(pattern -> mayMatchSome(pattern, prefix));
     }
 
-    /** False only if no name that starts with the prefix passes the filter. */
-    public static boolean mayInclude(NameFilter filter, String prefix) {
-        return filter.include().stream().anyMatch(pattern -> mayMatchSome(pattern, prefix));
-    }
-
     /** RE2 cannot say whether more input might match, and Java's engine can. */
     private static boolean mayMatchSome(String pattern, String prefix) {
         // The two read POSIX classes and flags differently.

@@ -1,0 +1,27 @@
+# A topic that only staying ACLs closed was open on the standby
+
+IDs: op2-1
+State: fixed
+Found by: a model testing the operator's tools
+
+## How it showed
+
+With `allow.everyone.if.no.acl.found=true`, a linked topic had a grant for an excluded auditor, and one for alice. Once hers was revoked, everybody could read the standby's copy, and `check` passed.
+
+## Cause
+
+Kafka closes a name that has any ACL. The standby never learnt of those that do not cross.
+
+## Fix
+
+Beside each such ACL the writer adds a denial for a user that does not exist, and denials cross (`Placeholders`).
+
+Two other ways were thought through, and not built. A failing `check` would have left the topic open. A list of closed names for the standby's authorizer would have ended with the link, or with the agent.
+
+## Test
+
+`cases/permissions/wide_grants_and_own_topics.py`.
+
+## Cost
+
+With that setting, Twinlog adds ACLs, and never removes them. One takes two polls to cross, about half a second. An ACL that stays on the standby still closes its name there alone, until that cluster writes.
