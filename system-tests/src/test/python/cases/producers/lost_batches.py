@@ -6,13 +6,12 @@ import os
 from confluent_kafka import KafkaException, Producer
 
 from files import lose_tail
-from lib import PROGRAMS, QUIET, main, need, pair, read, say, until
+from lib import QUIET, main, need, pair, read, say, until
 from linking import create_topics
 from nodes import nodes
-from txns import Txns
+from txns import JAVA_3, Txns
 
 STOCK = bool(os.environ.get("STOCK"))
-OLDER = os.path.abspath(f"{PROGRAMS}/../../../../../target/older-clients")
 MOST_ABORTS = 2
 
 
@@ -29,7 +28,7 @@ def check():
         if STOCK:
             p.clients = p.east
         create_topics(p, "pay", "plain")
-        txns = Txns(p, jars=f"{OLDER}/java_3_9.jar:{OLDER}/slf4j-api.jar")
+        txns = Txns(p, jars=JAVA_3)
         txns.must("payer init payer linger.ms=1000")
         plain = Producer({"bootstrap.servers": p.east, "enable.idempotence": True, **QUIET})
 

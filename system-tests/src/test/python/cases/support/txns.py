@@ -1,8 +1,12 @@
 """Drives Txn.java."""
 
+import os
 import time
 
-from lib import JARS, Java, need, say
+from lib import JARS, PROGRAMS, Java, need, say
+
+OLDER = os.path.abspath(f"{PROGRAMS}/../../../../../target/older-clients")
+JAVA_3 = f"{OLDER}/java_3_9.jar:{OLDER}/slf4j-api.jar"
 
 
 class Txns(Java):

@@ -1,15 +1,17 @@
 package io.twinlog.agent.follow;
 
 import io.twinlog.agent.producers.SequenceGaps;
+import io.twinlog.core.status.ClientSoftware;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.network.Request;
-import org.jspecify.annotations.Nullable;
 
 /** Edits the brokers that a Metadata response names. */
 final class BrokerLists {
@@ -54,7 +56,7 @@ final class BrokerLists {
 
     /** The same for a cluster that does not write, whose clients must leave whatever they ask for. */
     static void addOthers(Request request, MetadataResponse response, Others spares) {
-        if (!usesTopics(response) && isAdmin(request.header().clientId())) {
+        if (!usesTopics(response) && isKeptToOneCluster(request, spares.alive())) {
             return;
         }
         var brokers = response.data().brokers();
@@ -114,13 +116,27 @@ final class BrokerLists {
                 .forEach(partition -> partition.setLeaderEpoch(Math.min(highest, partition.leaderEpoch())));
     }
 
+    static boolean namesNoTopic(Request request) {
+        return request.body() instanceof MetadataRequest asked
+                && !asked.isAllTopics()
+                && asked.data().topics().isEmpty();
+    }
+
     /** An admin client names no topic when it asks for the brokers, all of which it may then call. */
     private static boolean usesTopics(MetadataResponse response) {
         return !response.data().topics().isEmpty();
     }
 
-    /** Only saves retries: an admin client that is not recognised is turned away by the standby, and goes on. */
-    private static boolean isAdmin(@Nullable String clientId) {
-        return clientId != null && (clientId.startsWith("adminclient-") || clientId.endsWith("-admin"));
+    /**
+     * Whether an admin client is spared the other cluster's brokers, which would only turn it away. Before 4.0 it has no
+     * other way to them, so then only a tool is, whose lists would wait for silent ones.
+     */
+    static boolean isKeptToOneCluster(Request request, boolean otherAnswers) {
+        String name = Objects.requireNonNullElse(request.header().clientId(), "");
+        var software = request.context().clientInformation;
+        boolean tool = name.startsWith("adminclient-");
+        return new ClientSoftware(software.softwareName(), software.softwareVersion()).isOld()
+                ? tool && !otherAnswers
+                : tool || name.endsWith("-admin");
     }
 }

@@ -12,16 +12,12 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
-import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.ShareFetchRequestData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.ListGroupsResponse;
-import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.ShareFetchRequest;
 import org.apache.kafka.common.requests.ShareFetchResponse;
 import org.apache.kafka.common.requests.ShareRequestMetadata;
@@ -147,15 +143,6 @@ final class Dismissals {
         } else {
             requests.apis().requestChannel().closeConnection(request, Map.of());
         }
-    }
-
-    /** The writer's brokers list everything, so the standby's add nothing. */
-    void listNothing(Request request) {
-        requests.respond(
-                request,
-                request.header().apiKey() == ApiKeys.LIST_GROUPS
-                        ? new ListGroupsResponse(new ListGroupsResponseData())
-                        : new ListTransactionsResponse(new ListTransactionsResponseData()));
     }
 
     /** A share consumer keeps its leader, whatever the metadata says, until that leader refuses the partition. */
