@@ -1,7 +1,7 @@
-# A closed partition holds up a whole share group
+# A closed partition held up a whole share group
 
 IDs: cli-7
-State: open
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -11,13 +11,18 @@ With nothing closed it read within 2 s. Nothing was seen to be lost.
 
 ## Cause
 
-Read, not confirmed by a change. `StoredOffsets.clamped` throws while any of a group's offsets awaits its cut. So `ShareGroups.install` never ends, and `awaitsOffsets` refuses each of the group's heartbeats and fetches.
-[The same fault](closed-partition-holds-group.md) was fixed for consumer groups only.
+`ShareGroups.install` waited for the cut of each of the group's offsets, and the group's heartbeats and fetches waited for it.
+[The same fault](closed-partition-holds-group.md) had been fixed for consumer groups only.
 
 ## Fix
 
-None has been tried yet, and the tester named none. The cause suggests installing and awaiting start offsets by partition, but Kafka resets only an empty share group.
+Kafka is given no start offset for a closed partition. The one that crossed becomes [a noted start](share-start-not-crossed.md), which the leader holds to the cut once it opens.
+Installing it later was dropped by reasoning: Kafka resets only an empty group, so each opening would dismiss every member.
 
 ## Test
 
-`cases/groups/share_group_and_closed_partition.py`, expected to fail.
+`cases/groups/share_group_and_closed_partition.py`, which also opens the partition and looks for skipped records.
+
+## Cost
+
+A late cut does not add a share group to `rewound_groups`. While any node runs 0.3.0, the group still waits.

@@ -1,7 +1,7 @@
-# A share group whose start had not crossed skips records at a failover
+# A share group whose start had not crossed skipped records at a failover
 
 IDs: cli-2
-State: open
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -11,19 +11,27 @@ A Java share consumer with the default `share.auto.offset.reset=latest` began wh
 | The standby | Never delivered |
 |---|---|
 | Behind in another topic only | 50 surviving records, and all 100 written after the failover |
-| Cut off | All 100 written after the failover |
+| Cut off | All 100 written after the failover, also by an old group that had taken up the topic meanwhile |
 | Fell behind only after the group had begun | None |
 
 ## Cause
 
-Read, not confirmed by a change. A share group's start offsets cross as commits, and wait in `WaitingCommits` for the recovery point. The first waits too, though it vouches for no result.
-With no offset on the new writer, `ShareGroups.awaitsOffsets` is false. Kafka then begins the partition at the log's end when the member is back, which can be seconds after the producers.
-By the code, the same holds for a new topic or partition of an old share group. That was not run.
+A share group's start offsets cross as commits, and wait for the recovery point. With none on the new writer, Kafka began the partition at the log's end when the member was back, which can be seconds after the producers.
 
 ## Fix
 
-None has been tried yet. The tester pointed to what [consumer groups have](../groups-without-offsets.md) and share groups lack: their first offset could be exempt from the wait, as a noted start is, and a member that returns under an old ID could be led back as `Starts` and `Returns` do.
+As [for consumer groups](members-without-offsets.md), the writer notes where the group began, and that note does not wait. A leader for which Kafka has no start offset asks the coordinator (`ShareStarts`).
+Without a note, a group that returns from the failover begins no later than the cut. It returns if one of its members comes with an old ID, or if any of its offsets had crossed.
+
+Exempting the first start offset from the wait was dropped by reasoning: it can count a second of acknowledgements, whose results an `earliest` group would then lose.
+
+Left over, as for consumer groups: a group whose note had not crossed, while later records had, skips what it had yet to read below the cut. The note is written within a second of the first fetch.
+If its members were all restarted too, nothing tells it from a new group.
 
 ## Test
 
-`cases/groups/share_start_not_crossed.py`, expected to fail. It stages the cut line, not the backlog. It is marked as a race, since a fetch that reaches the new writer before the first record skips nothing.
+`cases/groups/share_start_not_crossed.py`. Without the fix its three groups skipped 150, 100 and 100 records.
+
+## Cost
+
+One more hook. After any flip, a share group's first fetch of a partition that is new to it is repeated once. For five minutes from its return, a topic that it takes up begins at the cut.

@@ -1,12 +1,13 @@
 """One partition of two has no leader on the standby at a failover, and stays closed. A running share consumer must go on in
-the other. CONTROL=1 gives both partitions two replicas, so that none is closed."""
+the other, and skip nothing in that one once it opens. CONTROL=1 gives both partitions two replicas, so that none is closed."""
 
 import time
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
-from lib import CONTROL, QUIET, Java, admin, main, need, pair, say, until, write
+from lib import CONTROL, QUIET, Java, admin, main, missing, named, need, pair, read, say, until, write
+from polling import finish
 
 # The standby must be able to create its share state topic with one broker down.
 SHARE = ("--set", "share.coordinator.state.topic.replication.factor=1")
@@ -52,6 +53,13 @@ def check():
         until(reads_both, "it reads both partitions", 120)
         p.settle()
         await_start_offsets(p)
+        reader.tell("hold")
+        until(lambda: "holding" in reader.lines, "it is busy")
+        # The first answers the fetch under way.
+        write(p.east, "t", ["fetched"], placed[202])
+        kept = named("kept", 0, 20)
+        write(p.east, "t", kept, placed[202])
+        until(lambda: read(p.west, "t", placed[202])[-1] == kept[-1], "the records on the standby")
         alive = f"127.0.0.1:{p.layout['clusters']['west']['brokers'][0]['ports']['DIRECT']}"
         p.act("stop", "west/202")
         report, _ = p.fail_over()
@@ -59,11 +67,23 @@ def check():
         need(CONTROL or report["pending"], "inconclusive: no partition stayed closed")
 
         write(alive, "t", ["new"], placed[201])
+        reader.tell("go")
         began = time.monotonic()
         while "new" not in reader.lines and time.monotonic() - began < PATIENCE:
             time.sleep(0.3)
         need("new" in reader.lines, f"the share group got nothing from the open partition in {PATIENCE} s")
-        return f"it went on after {time.monotonic() - began:.0f} s"
+        waited = time.monotonic() - began
+
+        reader.tell("hold")
+        until(lambda: reader.lines.count("holding") == 2, "it is busy again")
+        p.act("start", "west/202")
+        later = named("later", 0, 20)
+        write(p.west, "t", later, placed[202])
+        reader.tell("go")
+        finish(p.west, "t", [reader.lines], placed[202])
+        gone = missing(kept + later, reader.lines)
+        need(not gone, f"in the partition that was closed, {gone}")
+        return f"it went on after {waited:.0f} s"
 
 
-main(check, known="the share group got nothing from the open partition")
+main(check)

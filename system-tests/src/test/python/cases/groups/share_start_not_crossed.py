@@ -1,37 +1,84 @@
-"""A `latest` share group begins while the line is cut, and is busy at the failover. It must get what is then written to the
-new writer. CONTROL=1 lets it begin before the cut."""
+"""`latest` share groups have no start offset on the standby at a failover, and are busy then. One began behind another
+topic's backlog, and one behind a cut line, where an old group also took up the topic. None may skip a record that
+survives, or one written to the new writer. A group that is new after the failover begins at the end."""
 
+import os
 import time
 
-from lib import CONTROL, Java, main, missing, named, need, pair, until, write
+from confluent_kafka import Consumer, TopicPartition
+
+from lib import QUIET, Java, main, missing, named, need, pair, read, until, write
 from polling import finish
+
+OFFSETS = "__consumer_offsets"
+QUICK_JOINS = ("--set", "group.share.min.heartbeat.interval.ms=500", "--set", "group.share.heartbeat.interval.ms=500")
+
+
+def begin(p, servers, topic, *groups):
+    """Returns their readers once each has its position."""
+    readers = [Java(p, f"{group}-{topic}", "ShareReader", p.clients, topic, group) for group in groups]
+    finish(servers, topic, [reader.lines for reader in readers])
+    return readers
+
+
+def hold(p, readers):
+    for reader in readers:
+        reader.tell("hold")
+    until(lambda: all("holding" in reader.lines for reader in readers), "they are busy")
+    # It answers the fetches under way, so that the next are sent only after "go".
+    write(p.east, "t", ["fetched"])
+
+
+def await_beginning(p, group):
+    """The writer notes it within a second, under a key that ends with the group and the partition."""
+    consumer = Consumer({"bootstrap.servers": p.west, "group.id": "probe", "enable.auto.commit": False, **QUIET})
+    partitions = consumer.list_topics(OFFSETS, 30).topics[OFFSETS].partitions
+    consumer.assign([TopicPartition(OFFSETS, index, -2) for index in partitions])
+    end = f"__twinlog.share.{group}".encode() + bytes(4)
+    crossed = False
+    deadline = time.monotonic() + 30
+    # If it never comes, the skipped records tell.
+    while not crossed and time.monotonic() < deadline:
+        crossed = any((message.key() or b"").endswith(end) for message in consumer.consume(1000, 0.2))
+    consumer.close()
 
 
 def check():
-    with pair("--combined") as p:
-        p.topics(t=1)
+    with pair("--combined", *QUICK_JOINS) as p:
+        p.topics(t=1, earlier=1, bulk=1)
+        begin(p, p.east, "earlier", "old")
+        write(p.east, "t", named("before", 0, 10))
         p.settle()
-        if not CONTROL:
-            p.lag()
-        reader = Java(p, "share", "ShareReader", p.clients, "t")
-        until(lambda: write(p.east, "t", ["hello"]) or time.sleep(1) or "hello" in reader.lines, "it reads", 180)
-        if CONTROL:
-            time.sleep(3)
-            p.settle()
-            p.lag()
-        reader.tell("hold")
-        until(lambda: "holding" in reader.lines, "it is busy")
-        # It answers the fetch under way, so that the next is sent only after "go".
-        write(p.east, "t", ["lost"])
-        p.fail_over()
+
+        p.command("link alter", p.east, "--throttle", "100000")
+        p.command("link pause", p.east)
+        write(p.east, "bulk", [os.urandom(50_000).hex() for _ in range(400)])
+        p.command("link resume", p.east)
+        [behind] = begin(p, p.east, "t", "behind")
+        hold(p, [behind])
+        kept = named("kept", 0, 50)
+        write(p.east, "t", kept)
+        await_beginning(p, "behind")
+        until(lambda: read(p.west, "t")[-1] == kept[-1], "the records on the standby")
+
+        p.lag()
+        unheard = begin(p, p.east, "t", "cut", "old")
+        hold(p, unheard)
+        _, cuts = p.fail_over()
+        need(cuts["bulk", 0] < 400, "inconclusive: there was no backlog")
 
         new = named("new", 0, 100)
         write(p.west, "t", new)
-        reader.tell("go")
-        finish(p.west, "t", [reader.lines])
-        gone = missing(new, reader.lines)
-        need(not gone, f"of the records written after the failover, {gone}")
+        due = {"behind": (behind, kept + new), "cut": (unheard[0], new), "old": (unheard[1], new)}
+        for reader, _ in due.values():
+            reader.tell("go")
+        [newcomer] = begin(p, p.west, "t", "newcomer")
+        until(lambda: write(p.west, "t", ["last"]) or all("last" in r.lines for r, _ in due.values()), "the end", 120)
+        wrong = {group: gone for group, (reader, values) in due.items() if (gone := missing(values, reader.lines))}
+        need(not wrong, wrong)
+        need("before0" not in behind.lines + unheard[0].lines + unheard[1].lines, "a group went back before its start")
+        need(not set(new) & set(newcomer.lines), "a new group began before the end")
         return "nothing skipped"
 
 
-main(check, known=r"of the records written after the failover, \d+ of 100 skipped \(new0\.", race=True)
+main(check)

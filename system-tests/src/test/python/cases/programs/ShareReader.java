@@ -15,7 +15,7 @@ public class ShareReader {
                 })
                 .start();
         var consumer = new KafkaShareConsumer<>(
-                Map.<String, Object>of("bootstrap.servers", args[0], "group.id", "queue"),
+                Map.<String, Object>of("bootstrap.servers", args[0], "group.id", args.length > 2 ? args[2] : "queue"),
                 new StringDeserializer(),
                 new StringDeserializer());
         consumer.subscribe(List.of(args[1]));

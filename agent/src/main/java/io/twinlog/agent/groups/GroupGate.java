@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import java.util.ArrayList;
@@ -110,6 +111,9 @@ final class GroupGate {
 
     void shareMember(GroupCoordinatorShard coordinator, String name, String memberId, boolean joins) {
         Shard shard = servingMembers(coordinator, name, memberId);
+        if (shard != null && !joins) {
+            returns.heardFrom(shard, name, memberId, false);
+        }
         if (shard != null && shard.link().phase().writerSide() && ShareGroups.awaitsOffsets(shard, name)) {
             throw flipping(shard);
         }
@@ -210,7 +214,7 @@ final class GroupGate {
         if (group != null && group.isEmpty()) {
             List<CoordinatorRecord> records = new ArrayList<>();
             shard.notes().all().stream()
-                    .filter(note -> note.group().equals(name) && note.kind() != Note.Kind.DISMISSED)
+                    .filter(note -> ShareOffsets.owner(note.group()).equals(name) && note.kind() != Note.Kind.DISMISSED)
                     .forEach(note -> shard.notes().delete(note, records));
             records.forEach(admission::alsoWrite);
         }

@@ -71,7 +71,7 @@ public final class Groups implements Component {
         resets = new Resets(broker);
         earlyMarkers = new EarlyMarkers(broker);
 
-        shareGroups = new ShareGroups(broker);
+        shareGroups = new ShareGroups(broker, this::coordinatorOf);
         LostReads.serve(broker);
         broker.requests().after(ApiKeys.METADATA, Patterns::narrowListing);
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
@@ -89,6 +89,10 @@ public final class Groups implements Component {
         broker.health()
                 .register((link, report) ->
                         GroupHealth.report(link, keepersOf(link).values(), report));
+    }
+
+    ShareGroups shareGroups() {
+        return shareGroups;
     }
 
     GroupGate gate() {

@@ -18,6 +18,7 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataV
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
 import org.apache.kafka.coordinator.group.streams.StreamsGroup;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsImage;
@@ -67,6 +68,9 @@ final class Memberships {
     }
 
     static boolean knows(@Nullable Group group, String memberId) {
+        if (group instanceof ShareGroup share) {
+            return share.hasMember(memberId);
+        }
         if (group instanceof ClassicGroup classic) {
             return classic.hasMember(memberId) || classic.isPendingMember(memberId);
         }

@@ -54,7 +54,7 @@ final class ShareFetches {
             return false;
         }
         Executor workers = broker.threads().workers();
-        ask(view, question)
+        askCoordinator(broker, group, question)
                 .whenCompleteAsync(
                         (done, failure) -> {
                             if (failure == null) {
@@ -71,11 +71,11 @@ final class ShareFetches {
         return true;
     }
 
-    private CompletableFuture<Done> ask(LinkView view, AwaitShareGroup question) {
-        TopicImage offsets = view.image().topics().getTopic(Coordinator.TOPIC);
+    static <T> CompletableFuture<T> askCoordinator(Broker broker, String group, Call<T> question) {
+        TopicImage offsets = broker.view().image().topics().getTopic(Coordinator.TOPIC);
         var partition = offsets == null
                 ? null
-                : offsets.partitions().get(broker.server().groupCoordinator().partitionFor(question.group()));
+                : offsets.partitions().get(broker.server().groupCoordinator().partitionFor(group));
         return partition == null || partition.leader < 0
                 ? CompletableFuture.failedFuture(new NoAnswer("the group has no coordinator"))
                 : broker.network().call(new Address.Broker(partition.leader), question, TIMEOUT);

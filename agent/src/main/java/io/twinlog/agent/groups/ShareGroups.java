@@ -15,10 +15,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition;
@@ -34,22 +36,45 @@ import org.slf4j.LoggerFactory;
  * On the writer, keeps a copy of each share group's start offsets where they cross, and after a flip gives those that
  * crossed to Kafka's share coordinator. What was acknowledged beyond a start offset is delivered again.
  */
-final class ShareGroups {
+public final class ShareGroups {
     /** A partition that Kafka has just been given is not described until it has stored that. */
     private static final long SETTLING_MS = 10_000;
 
     private static final long TIMEOUT_SECONDS = 5;
 
+    /** Tells Kafka that a partition has no start offset. */
+    private static final long NO_START = -1;
+
     private final Broker broker;
     private final ShareLeaders leaders;
+    private final ShareStarts starts;
 
     /** @param held the offsets of its holder */
     private record Known(int generation, boolean exists, Map<Slot, Commit> held) {}
 
-    ShareGroups(Broker broker) {
+    /**
+     * @param began where the group began, in the partitions that had no start offset so far
+     * @param unfetched the topic ID of each partition where it has yet to begin
+     */
+    private record Described(Map<Slot, Commit> starts, Map<Slot, Long> began, Map<Slot, UUID> unfetched) {}
+
+    /** @param uncut the offsets in partitions that are still closed */
+    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut) {}
+
+    ShareGroups(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         leaders = new ShareLeaders(broker);
+        starts = new ShareStarts(broker, coordinators);
         new ShareFetches(broker, leaders);
+    }
+
+    /** What a leader's advice calls as it loads a share partition. Returns the start offset. */
+    public static long begin(Object share, String group, TopicIdPartition partition, long stored, long byKafka) {
+        ShareGroups groups =
+                Objects.requireNonNull(Broker.running()).service(Groups.class).shareGroups();
+        long start = stored == NO_START ? groups.starts.begin(group, partition, byKafka) : byKafka;
+        groups.leaders.began(share, group, start);
+        return start;
     }
 
     /** Whether the group's members must wait for the start offsets that a flip brought. */
@@ -90,10 +115,13 @@ final class ShareGroups {
         return held.values().stream().allMatch(commit -> ShareOffsets.isInForce(commit, generation));
     }
 
+    static boolean isServed(Shard shard, String name, int generation) {
+        return isWriters(shard) && shard.link().generation() == generation && !awaitsOffsets(shard, name);
+    }
+
     /** Fails until the group may be served in this generation. */
     static Done requireInForce(Coordinator coordinator, String name, int generation) {
-        if (!coordinator.read(
-                shard -> isWriters(shard) && shard.link().generation() == generation && !awaitsOffsets(shard, name))) {
+        if (!coordinator.read(shard -> isServed(shard, name, generation))) {
             throw new NoAnswer("share group " + name + " awaits its start offsets");
         }
         return Done.DONE;
@@ -141,7 +169,8 @@ final class ShareGroups {
     }
 
     private void note(Coordinator coordinator, String name, Known group) {
-        Map<Slot, Commit> now = group.exists() ? describe(name, group) : Map.of();
+        Described described = group.exists() ? describe(name, group) : new Described(Map.of(), Map.of(), Map.of());
+        Map<Slot, Commit> now = described.starts();
         Set<Slot> gone = new HashSet<>(group.held().keySet());
         group.held().forEach((slot, held) -> {
             if (now.containsKey(slot)
@@ -154,10 +183,16 @@ final class ShareGroups {
             now.forEach((slot, start) -> {
                 Commit held = shard.offset(holder, slot);
                 if (shard.carries(slot) && (held == null || held.offset() != start.offset())) {
+                    long began = Math.min(start.offset(), described.began().getOrDefault(slot, Long.MAX_VALUE));
+                    ShareStarts.noteBeginning(shard, name, slot, began, start.topicId(), records);
                     records.add(GroupRecords.offset(holder, slot, start));
                 }
             });
-            gone.forEach(slot -> records.add(GroupRecords.deletion(holder, slot)));
+            described.unfetched().forEach((slot, topicId) -> ShareStarts.keepOwed(shard, name, slot, topicId, records));
+            for (Slot slot : gone) {
+                records.add(GroupRecords.deletion(holder, slot));
+                shard.notes().delete(Note.start(holder, slot), records);
+            }
             if (!group.exists() && gone.size() == group.held().size()) {
                 shard.remove(holder, records);
             }
@@ -165,13 +200,13 @@ final class ShareGroups {
         });
     }
 
-    private Map<Slot, Commit> describe(String name, Known group) {
+    private Described describe(String name, Known group) {
         var described = await(broker.server()
                 .groupCoordinator()
                 .describeShareGroupAllOffsets(null, new DescribeShareGroupOffsetsRequestGroup().setGroupId(name)));
         Errors.forCode(described.errorCode()).maybeThrow();
         Map<Slot, Commit> starts = new HashMap<>();
-        Map<PartitionId, Slot> unstored = new HashMap<>();
+        Map<PartitionId, Slot> unnoted = new HashMap<>();
         long now = System.currentTimeMillis();
         for (var topic : described.topics()) {
             UUID id = LinkView.id(topic.topicId());
@@ -181,28 +216,41 @@ final class ShareGroups {
                     starts.put(slot, ShareOffsets.noted(partition.startOffset(), id, group.generation(), now));
                 } else if (group.held().get(slot) != null) {
                     starts.put(slot, group.held().get(slot));
-                } else {
-                    unstored.put(new PartitionId(id, slot.partition()), slot);
+                }
+                if (group.held().get(slot) == null && broker.view().linkOfTopic(slot.topic()) != null) {
+                    unnoted.put(new PartitionId(id, slot.partition()), slot);
                 }
             }
         }
-        leaders.ask(name, List.copyOf(unstored.keySet()))
-                .forEach((id, offset) ->
-                        starts.put(unstored.get(id), ShareOffsets.noted(offset, id.topic(), group.generation(), now)));
-        return starts;
+        Map<PartitionId, Long> found = leaders.ask(name, List.copyOf(unnoted.keySet()));
+        Map<Slot, Long> began = new HashMap<>();
+        Map<Slot, UUID> unfetched = new HashMap<>();
+        unnoted.forEach((id, slot) -> {
+            Long offset = found.get(id);
+            if (offset != null) {
+                began.put(slot, offset);
+                starts.putIfAbsent(slot, ShareOffsets.noted(offset, id.topic(), group.generation(), now));
+            } else if (!starts.containsKey(slot)) {
+                unfetched.put(slot, id.topic());
+            }
+        });
+        return new Described(starts, began, unfetched);
     }
 
     private void install(Coordinator coordinator, String name, int generation) {
         String holder = ShareOffsets.holder(name);
-        Map<Slot, Commit> crossed = write(coordinator, generation, (shard, records) -> {
-            Map<Slot, Commit> cut = StoredOffsets.clamped(shard, holder);
+        Crossed crossed = write(coordinator, generation, (shard, records) -> {
+            Crossed found = crossed(shard, holder);
             if (shard.group(name) instanceof ShareGroup group) {
                 dismiss(shard, group, records);
             }
-            return cut;
+            return found;
         });
+        Map<Slot, Long> offsets = new HashMap<>();
+        crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
+        crossed.uncut().keySet().forEach(slot -> offsets.put(slot, NO_START));
         var request = new AlterShareGroupOffsetsRequestData().setGroupId(name);
-        crossed.forEach((slot, start) -> {
+        offsets.forEach((slot, offset) -> {
             if (request.topics().find(slot.topic()) == null) {
                 request.topics().add(new AlterShareGroupOffsetsRequestTopic().setTopicName(slot.topic()));
             }
@@ -211,7 +259,7 @@ final class ShareGroups {
                     .partitions()
                     .add(new AlterShareGroupOffsetsRequestPartition()
                             .setPartitionIndex(slot.partition())
-                            .setStartOffset(start.offset()));
+                            .setStartOffset(offset));
         });
         var answer = await(broker.server().groupCoordinator().alterShareGroupOffsets(null, name, request));
         Errors.forCode(answer.errorCode()).maybeThrow();
@@ -222,10 +270,34 @@ final class ShareGroups {
                 .forEach(Errors::maybeThrow);
         write(coordinator, generation, (shard, records) -> {
             long now = System.currentTimeMillis();
-            crossed.forEach((slot, start) -> records.add(GroupRecords.offset(
-                    holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
+            crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
+            // Its members may have died with their region, after they had begun in another topic.
+            Note returned = Note.on(Note.Kind.RETURNED, name);
+            if (shard.takesNotes()
+                    && shard.recentFailover() != null
+                    && shard.notes().get(returned) == null) {
+                shard.notes().put(returned, records);
+            }
+            crossed.cut()
+                    .forEach((slot, start) -> records.add(GroupRecords.offset(
+                            holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
             return Done.DONE;
         });
+    }
+
+    private static Crossed crossed(Shard shard, String holder) {
+        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>());
+        shard.offsets(holder).forEach((slot, stored) -> {
+            Commit cut = StoredOffsets.served(shard, holder, slot);
+            if (cut != null) {
+                crossed.cut().put(slot, cut);
+            } else if (shard.knowsNotes() && Note.start(holder, slot).fits()) {
+                crossed.uncut().put(slot, stored);
+            } else {
+                throw new NoAnswer(slot + " has not been cut yet");
+            }
+        });
+        return crossed;
     }
 
     /** Kafka resets only an empty group. The new epoch fences what leaders still hold from this cluster's last turn. */

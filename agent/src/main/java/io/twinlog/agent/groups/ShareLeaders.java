@@ -9,15 +9,18 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import kafka.server.share.SharePartition;
@@ -25,15 +28,18 @@ import kafka.server.share.SharePartitionCache;
 import kafka.server.share.SharePartitionManager;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.server.share.SharePartitionKey;
+import org.jspecify.annotations.Nullable;
 
 /** Asks partition leaders where a share group began. Kafka stores that only with the first acknowledgement. */
 final class ShareLeaders {
     private static final Field CACHE = field(SharePartitionManager.class, "partitionCache");
-    private static final Method START = method(SharePartition.class, "startOffset");
     private static final Method STATE = method(SharePartition.class, "partitionState");
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final Broker broker;
+
+    /** Where each of Kafka's share partitions began on this broker. The keys are weak, and compare by identity. */
+    private final Map<Object, Beginning> began = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** To the leader of each partition. */
     record FindShareStarts(String group, List<PartitionId> partitions) implements Call<Found> {}
@@ -41,6 +47,9 @@ final class ShareLeaders {
     record Found(List<Start> starts) {}
 
     record Start(PartitionId partition, long offset) {}
+
+    /** @param generation null if the group was in no link */
+    private record Beginning(@Nullable Integer generation, long offset) {}
 
     ShareLeaders(Broker broker) {
         this.broker = broker;
@@ -67,6 +76,15 @@ final class ShareLeaders {
                 .collect(Collectors.toMap(Start::partition, Start::offset));
     }
 
+    void began(Object partition, String group, long offset) {
+        began.put(partition, new Beginning(generationOf(group), offset));
+    }
+
+    private @Nullable Integer generationOf(String group) {
+        Link link = broker.view().linkOfGroup(group);
+        return link == null ? null : link.generation();
+    }
+
     /** Makes this broker read the group's state anew. */
     void forget(String group) {
         SharePartitionCache cache = cache();
@@ -88,9 +106,12 @@ final class ShareLeaders {
             PartitionId id = new PartitionId(LinkView.id(cached.topicId()), cached.partition());
             SharePartition partition =
                     asked.contains(id) ? cache.get(new SharePartitionKey(call.group(), cached)) : null;
-            if (partition != null
+            Beginning beginning = began.get(partition);
+            // What is left from this cluster's last turn goes only at the group's next fetch.
+            if (beginning != null
+                    && (beginning.generation() == null || beginning.generation().equals(generationOf(call.group())))
                     && run(() -> STATE.invoke(partition)).toString().equals("ACTIVE")) {
-                starts.add(new Start(id, (Long) run(() -> START.invoke(partition))));
+                starts.add(new Start(id, beginning.offset()));
             }
         }
         return new Found(starts);

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups;
 
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.CommitLimit;
 import io.twinlog.core.groups.GroupAccess;
@@ -13,7 +12,6 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
@@ -68,20 +66,7 @@ final class StoredOffsets {
         }
     }
 
-    /** A group's offsets as they will be once {@link #clampAll} has run. Fails while one of them awaits its cut. */
-    static Map<Slot, Commit> clamped(Shard shard, String group) {
-        Map<Slot, Commit> offsets = shard.offsets(group);
-        offsets.replaceAll((slot, commit) -> {
-            CommitLimit limit = limit(shard, null, group, slot, commit);
-            if (limit instanceof CommitLimit.Pending) {
-                throw new NoAnswer(slot + " has not been cut yet");
-            }
-            return within(limit, commit);
-        });
-        return offsets;
-    }
-
-    /** One of those; null if there is none, or while it awaits its cut. */
+    /** An offset as it will be once {@link #clampAll} has run; null if there is none, or while it awaits its cut. */
     static @Nullable Commit served(Shard shard, String group, Slot slot) {
         Commit commit = shard.offset(group, slot);
         if (commit == null) {
