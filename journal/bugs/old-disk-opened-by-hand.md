@@ -1,7 +1,7 @@
 # An old disk that the operator opens keeps part of its dropped suffix
 
 IDs: none
-State: open
+State: fixed
 Found by: a model following a tester's lead, a rejoin that had not ended after 200 s
 
 ## How it showed
@@ -17,8 +17,15 @@ A rejoin that waits while the partition is still closed is no bug: the cut is no
 
 ## Fix
 
-None was tried. The rejoin's quarantine entry has the suffix's start, unless it was purged. It must not be used for a copy that went to quarantine whole and was copied again.
+Before a copy drops a suffix, its leader stores where the writer's history leaves that epoch (`DroppedSuffixes`). A short log that is opened by hand is cut there. That is a fact about the writer's
+log, so it also holds for a copy that went to quarantine whole and was copied again. No cut falls inside a batch.
+
+The note lasts for its generation. A disk from before an earlier rejoin, or from before one that 0.3.0 made, is still cut only at its mark.
 
 ## Test
 
-`cases/flips/old_disk_opened_by_hand.py` is expected to fail.
+`cases/flips/old_disk_opened_by_hand.py`, which was an expected failure before.
+
+## Cost
+
+One commit in the standby's metadata log for each set of suffixes that is dropped.

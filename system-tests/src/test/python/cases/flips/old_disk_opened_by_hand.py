@@ -48,4 +48,4 @@ def check():
         return "both opened without their suffixes"
 
 
-main(check, known="records of the suffix are back")
+main(check)

@@ -38,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +197,16 @@ final class Cutter {
         long covered = Math.min(broker.service(Coverage.class).keepBelow(link, leader.log()), lineage.end());
         Position mark = marks.mark(link, leader);
         boolean followed = lineage.isEmpty() || lineage.startOfBand(link.state().localBand() - 1) < lineage.end();
-        return mark == null || followed ? covered : Math.min(covered, Math.max(mark.offset(), lineage.start()));
+        long shared = mark == null || followed ? lineage.end() : mark.offset();
+        if (!marks.isHeld(link, leader)) {
+            shared = Math.min(shared, broker.service(Mirror.class).dropped.startIn(link, leader.id(), lineage));
+        }
+        if (shared >= covered) {
+            return covered;
+        }
+        // A cut inside a batch would leave the log ending in a gap.
+        RecordBatch first = Logs.batchFrom(leader.log(), Math.max(shared, lineage.start()));
+        return Math.max(lineage.start(), first == null ? shared : Math.min(shared, first.baseOffset()));
     }
 
     private boolean isOpen(Link link, Leader leader) {

@@ -208,7 +208,7 @@ public final class Restores {
             Attachments.store(broker, link, AcceptedRestore.rejoin(link), next.at(next.stage()));
         } else if (known.stage() == Acceptance.Stage.STOPPING) {
             Map<String, String> changes = new HashMap<>(known.at(Acceptance.Stage.COMPARING));
-            Stream.of(StoredPoint.KEY_PREFIX, SafeOffsets.KEY, LostMarks.PREFIX)
+            Stream.of(StoredPoint.KEY_PREFIX, SafeOffsets.KEY, LostMarks.PREFIX, DroppedSuffixes.PREFIX)
                     .flatMap(prefix -> names(view, link, prefix))
                     .forEach(name -> changes.put(name, ""));
             Attachments.store(broker, link, AcceptedRestore.rejoin(link), changes);
