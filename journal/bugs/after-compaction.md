@@ -1,7 +1,7 @@
 # Two rare schedules after a long outage of a compacted log
 
 IDs: sim-1, sim-2
-State: open
+State: fixed
 Found by: a model testing logs in the log simulation
 
 ## How it showed
@@ -22,12 +22,15 @@ sim-2: the writer's hold had run out, and another of its replicas had compacted 
 
 ## Fix
 
-None was built, for lack of time. For sim-1, filing an epoch from the gap's start would give consumers false truncations, so the note would need the old leader's own epochs.
+sim-1: the note that a rejoin leaves for an absent replica takes each epoch's start from the old leader's own log, where that is earlier (`Lineage.withErasOf`). Filing an epoch from the gap's start
+would have given consumers false truncations. If the old leader was itself copied after that compaction, no log knows the start, as in any Kafka.
+
+sim-2: a writer without a lease compacts nothing, whatever it was allowed before. And while a failover could put an earlier copy back, the standby allows no compaction.
 
 ## Test
 
-`LogSimulationTest` expects seeds 2013696 and 2009449 to fail.
+`LogSimulationTest` runs the three seeds, and no longer excuses an old writer that compacts what had crossed.
 
 ## Cost
 
-None.
+The writer does not compact a partition while it is copied again.

@@ -21,9 +21,9 @@ quarantine, and a replay appends it. For K25 only a comparison of all replicas' 
 
 `LogSimulationTest` expects a scene of K20 to fail, and runs it on Kafka's classes with no hook too. K25 needs a log that an earlier release has cleaned.
 
-Seed 314053 of the refused 0.4.0 is of the same kind: a follower that is being copied gets a transaction's first batch, and its next leader has compacted the marker away. That was
-not run on stock Kafka, and has no test.
+Seed 314053 of the refused 0.4.0 is fixed. A follower that was being copied got a transaction's batch, and its next leader had compacted the marker away. The producer's next commit then made
+aborted records visible there. Such a follower now starts from nothing (`CompactedFollowers.mayMissMarker`). `LogSimulationTest` has the scene, which fails without that.
 
 ## Cost
 
-None.
+A replica that is out of sync is copied again if it meets a new leader's gap while it holds an open transaction older than `delete.retention.ms`.

@@ -107,7 +107,12 @@ final class Cleaning {
     /** After a very long silence the writer must compact again. The standby's next alignment finds out, and copies anew. */
     private long writerLimit(Link link, PartitionId id, long holdMs) {
         Hold hold = hold(link, id);
-        return silentMs(hold) > holdMs && isSurelyWriter(link) ? Long.MAX_VALUE : hold.below();
+        return mayBeDeposed(link) ? 0 : silentMs(hold) > holdMs ? Long.MAX_VALUE : hold.below();
+    }
+
+    /** What the standby allowed is void once it has been promoted with less. */
+    private boolean mayBeDeposed(Link link) {
+        return !isSurelyWriter(link);
     }
 
     private static long silentMs(Hold hold) {
@@ -158,7 +163,7 @@ final class Cleaning {
             if (tap != null
                     && tap.isLive()
                     && (copy.shadow != null || copy.leader.log().config().compact)) {
-                Position below = new Position(kept(link, copy.leader.log()), -1);
+                Position below = new Position(mayPutBack(link, copy) ? 0 : kept(link, copy.leader.log()), -1);
                 tap.route()
                         .replicas()
                         .forEach(replica -> byReplica
@@ -174,6 +179,13 @@ final class Cleaning {
                         replica,
                         new AllowCleaning(link.spec().id(), link.generation(), new Positions(below))),
                 broker.threads().workers()));
+    }
+
+    /** Whether a failover may open the earlier copy in place of this one. */
+    private boolean mayPutBack(Link link, Copy copy) {
+        return Refills.stored(broker.view(), link, copy.leader.id())
+                .filter(refill -> refill.replaced() != null)
+                .isPresent();
     }
 
     private Done allow(AllowCleaning call) {

@@ -3,10 +3,16 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import kafka.server.AbstractFetcherThread;
 import kafka.server.OffsetTruncationState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -17,6 +23,10 @@ final class CompactedFollowers {
     private final Broker broker;
     private final InheritedGaps gaps;
     private final CleanerReach reach;
+    private final Map<UnifiedLog, Source> sources = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** A log has come from one leader since this offset. */
+    private record Source(int leaderEpoch, long from) {}
 
     CompactedFollowers(Broker broker, InheritedGaps gaps, CleanerReach reach) {
         this.broker = broker;
@@ -36,9 +46,11 @@ final class CompactedFollowers {
             return false;
         }
         Records records = FetchResponse.recordsOrFail(answer);
-        if (gaps.isOrphaned(log, records, answer.highWatermark(), leaderEpoch) && !Logs.mayBeElected(broker, name)) {
+        boolean unfit = mayMissMarker(log, records, leaderEpoch)
+                || gaps.isOrphaned(log, records, answer.highWatermark(), leaderEpoch);
+        if (unfit && !Logs.mayBeElected(broker, name)) {
             LoggerFactory.getLogger(CompactedFollowers.class)
-                    .info("{} was compacted for records that its leader has lost, so it starts from nothing", name);
+                    .info("{} may rely on records that its leader no longer has, so it starts from nothing", name);
             fetcher.truncate(name, new OffsetTruncationState(log.logStartOffset(), true));
             fetcher.markPartitionsForTruncation(name, log.logEndOffset());
             return true;
@@ -53,6 +65,36 @@ final class CompactedFollowers {
         Refills.stored(broker.view(), link, LinkView.id(log))
                 .filter(refill -> !refill.gapless())
                 .ifPresent(refill -> gaps.raise(log, refill.wholeAt()));
+        return false;
+    }
+
+    /**
+     * Each replica compacts by itself. So a new leader may have removed the marker of a transaction whose records came from
+     * the last one, and it would stay open here, or end with its producer's next.
+     */
+    private boolean mayMissMarker(UnifiedLog log, Records records, int leaderEpoch) {
+        Source source = sources.compute(
+                log,
+                (same, last) -> last == null || last.leaderEpoch() != leaderEpoch || last.from() > log.logEndOffset()
+                        ? new Source(leaderEpoch, log.logEndOffset())
+                        : last);
+        long next = log.logEndOffset();
+        Set<Long> ended = new HashSet<>();
+        for (RecordBatch batch : records.batches()) {
+            if (batch.baseOffset() > next) {
+                // A marker stays for as long as a tombstone.
+                long expiredMs = System.currentTimeMillis() - log.config().deleteRetentionMs;
+                return log.activeProducers().stream()
+                        .anyMatch(producer -> producer.currentTxnStartOffset() >= 0
+                                && producer.currentTxnStartOffset() < source.from()
+                                && producer.lastTimestamp() < expiredMs
+                                && !ended.contains(producer.producerId()));
+            }
+            if (batch.isControlBatch()) {
+                ended.add(batch.producerId());
+            }
+            next = batch.nextOffset();
+        }
         return false;
     }
 }

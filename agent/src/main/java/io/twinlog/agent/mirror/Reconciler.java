@@ -69,7 +69,9 @@ final class Reconciler {
                 link.generation(),
                 aligned.keySet(),
                 leader -> new Absences.Past(
-                        leader.id(), past(Objects.requireNonNull(aligned.get(leader)), link.generation())));
+                        leader.id(),
+                        past(Objects.requireNonNull(aligned.get(leader)), link.generation())
+                                .withErasOf(Logs.lineage(leader.log()))));
         Set<TopicPartition> names = aligned.keySet().stream().map(Leader::name).collect(Collectors.toSet());
         List<Suffix> suffixes = broker.service(Quarantine.class).saved(link.name(), link.generation()).stream()
                 .filter(suffix -> names.contains(new TopicPartition(suffix.topic(), suffix.partition())))

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -58,6 +57,8 @@ class LogSimulationTest {
 
     static Stream<Arguments> scenes() {
         return Stream.of(
+                arguments(
+                        SimWeakening.COPY_GOES_ON_WITH_ANOTHER_LEADER, "latest-value-kept", "CHANGE_LEADER_IN_A_COPY"),
                 arguments(
                         SimWeakening.DELETED_TRANSACTION_STAYS_OPEN,
                         "open-transactions-end",
@@ -107,11 +108,13 @@ class LogSimulationTest {
                 .allMatch(failure -> failure.startsWith("elected-whole"));
     }
 
-    /** Expected to fail; journal/bugs/after-compaction.md has the schedules. */
-    @ParameterizedTest
-    @CsvSource({"2013696, one-history", "2009449, suffix-kept-until-rejoin"})
-    void knownIssueAfterALongOutage(long seed, String promise) throws Exception {
-        assertThat(run(SimWeakening.NONE, seed)).get().asString().startsWith(promise);
+    /** journal/bugs/after-compaction.md has the schedules. */
+    @Test
+    void promisesHoldAfterALongOutage() throws Exception {
+        try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
+            assertThat(LongStream.of(2013696, 2009449, 2017761).mapToObj(simulation::run))
+                    .allMatch(Optional::isEmpty);
+        }
     }
 
     static Stream<SimWeakening> weakenings() {

@@ -28,9 +28,6 @@ final class SimPromises {
     /** Whether an election on the standby has lost records. */
     boolean standbyLostRecords;
 
-    /** The writer may have compacted these, since the standby had said that it would keep them. */
-    private final Set<Entry> mirrored = new HashSet<>();
-
     private boolean restored;
     /** The standby must not drop these even where the restored writer has deleted their offsets. */
     private final Set<Entry> notInBackup = new HashSet<>();
@@ -65,10 +62,6 @@ final class SimPromises {
         ledger.read(broker.log()).stream()
                 .filter(entry -> entry.next > start && entry.base < end)
                 .forEach(quarantined::add);
-    }
-
-    void mirrored(SimBroker standby) {
-        mirrored.addAll(ledger.read(standby.log()));
     }
 
     /** A replica never joins batches of two histories. */
@@ -123,7 +116,6 @@ final class SimPromises {
         gone.retainAll(suffixes);
         gone.removeAll(quarantined);
         gone.removeAll(ledger.read(broker.log()));
-        gone.removeIf(entry -> standbyLostRecords && broker.log().config().compact && mirrored.contains(entry));
         require("suffix-kept-until-rejoin", gone.isEmpty(), () -> broker + " removed " + gone);
     }
 

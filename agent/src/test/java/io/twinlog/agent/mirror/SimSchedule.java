@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -82,6 +83,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         // Only for scenes.
         ACCEPT_RESTORE_AND_UPGRADE(0),
         ELECT_A_HALF_COPIED_WRITER(0),
+        CHANGE_LEADER_IN_A_COPY(0),
         DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER(0);
 
         final int weight;
@@ -191,6 +193,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case ACCEPT_RESTORE -> world.acceptRestore();
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
+            case CHANGE_LEADER_IN_A_COPY -> changeLeaderInACopy(random);
             case WAIT_HOURS -> waitHours();
             case BACK_UP -> backup = world.isFlipping() || world.writerWasRestored ? backup : world.writer.backup();
             case RESTORE -> restore(random);
@@ -577,6 +580,33 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             late.follow();
         }
         electUncleanly(late);
+    }
+
+    /** A new replica gets an aborted transaction's batch from one leader, and the next has compacted its marker away. */
+    private void changeLeaderInACopy(RandomGenerator random) {
+        SimCluster writer = world.writer;
+        SimBroker cleaned = writer.brokers.get(1);
+        SimBroker late = writer.brokers.get(2);
+        if (!world.topic.compact) {
+            return;
+        }
+        world.transact(SimWorld.KEYS + 1, ControlRecordType.ABORT);
+        for (int pass = 0; pass < 4; pass++) {
+            world.transact(0, ControlRecordType.COMMIT);
+            waitHours();
+            rounds(5);
+            world.doAllChores();
+            cleaned.run(() -> roll(cleaned.log()));
+            clean(cleaned, random);
+        }
+        writer.crash(late, Optional.empty());
+        late.run(late.kafka::wipe);
+        writer.start(late);
+        world.answerBytes = 1;
+        for (int i = 0; i < 4 && late.log().logEndOffset() == 0; i++) {
+            late.follow();
+        }
+        writer.elect(cleaned);
     }
 
     /** Release 0.3.0 stored no {@link Acceptance}. */

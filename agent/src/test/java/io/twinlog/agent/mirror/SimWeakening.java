@@ -52,6 +52,9 @@ enum SimWeakening {
     TORN_KEYS_COUNT("SimPromises.excuse"),
     TORN_KEYS_COUNT_WITHOUT_HOOKS("SimPromises.excuse", MirroringHooks.ALL),
     REFILL_ENDS_BEFORE_THE_POINT_MOVES("Refills.guardsAbsentReplica"),
+    DEPOSED_WRITER_COMPACTS("Cleaning.mayBeDeposed"),
+    NEW_COPY_ALLOWS_COMPACTION("Cleaning.mayPutBack"),
+    COPY_GOES_ON_WITH_ANOTHER_LEADER("CompactedFollowers.mayMissMarker"),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */

@@ -122,6 +122,19 @@ final class SimWorld {
                         : MemoryRecords.withRecords(offset, Compression.NONE, epoch, records));
     }
 
+    /** One whole transaction of the first producer. */
+    void transact(int key, ControlRecordType outcome) {
+        SimBroker leader = openLeader();
+        var record = new SimpleRecord(SimEdges.currentTimeMillis(), new byte[] {(byte) key}, new byte[1]);
+        long offset = leader.log().logEndOffset();
+        int epoch = writer.state().leaderEpoch;
+        append(
+                leader,
+                MemoryRecords.withTransactionalRecords(
+                        offset, Compression.NONE, producer(0), (short) 0, 0, epoch, record));
+        end(leader, producer(0), outcome);
+    }
+
     SimpleRecord[] records(RandomGenerator random) {
         long now = SimEdges.currentTimeMillis();
         SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(3)];
@@ -183,7 +196,6 @@ final class SimWorld {
             }
         }
         leader.feed();
-        promises.mirrored(leader);
         require(
                 "last-copy-kept",
                 !writerWasRestored || wasEmpty || leader.log().logStartOffset() <= start,

@@ -2,7 +2,12 @@ package io.twinlog.core.mirror;
 
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Position;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Which leader epoch wrote each part of a log. Two logs that hold records of one epoch agree up to the last such record
@@ -97,6 +102,20 @@ public record Lineage(long start, long end, List<Era> eras) {
                 .filter(era ->
                         era.start() >= start && has(era.leaderEpoch()) && era.start() < endOf(era.leaderEpoch() - 1))
                 .toList();
+    }
+
+    /** This log with what another copy of its history knows too. One that was copied after compaction files epochs late, or not at all. */
+    public Lineage withErasOf(Lineage other) {
+        NavigableMap<Integer, Long> starts = new TreeMap<>();
+        Stream.concat(eras.stream(), other.eras.stream())
+                .forEach(era -> starts.merge(era.leaderEpoch(), era.start(), Math::min));
+        Deque<Era> all = new ArrayDeque<>();
+        starts.descendingMap().forEach((leaderEpoch, first) -> {
+            if (all.isEmpty() || first < all.getFirst().start()) {
+                all.addFirst(new Era(leaderEpoch, first));
+            }
+        });
+        return new Lineage(start, end, List.copyOf(all));
     }
 
     /** Where the records of this epoch and earlier ones end. */
