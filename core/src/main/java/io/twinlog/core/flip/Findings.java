@@ -3,7 +3,6 @@ package io.twinlog.core.flip;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -93,17 +91,6 @@ final class Findings {
         }
     }
 
-    /** Below any other start, a group was out of range on the writer too. */
-    void keepStartsAfterGaps(List<LocalCluster.Topic> topics) {
-        Map<String, UUID> ids =
-                topics.stream().collect(Collectors.toMap(LocalCluster.Topic::name, LocalCluster.Topic::id));
-        starts.keySet()
-                .retainAll(Objects.requireNonNullElse(gaps, List.<Suffix>of()).stream()
-                        .filter(gap -> ids.containsKey(gap.topic()))
-                        .map(gap -> new PartitionId(Objects.requireNonNull(ids.get(gap.topic())), gap.partition()))
-                        .collect(Collectors.toSet()));
-    }
-
     Set<PartitionId> uncut(Set<PartitionId> partitions) {
         Set<PartitionId> uncut = new HashSet<>(partitions);
         uncut.removeAll(cuts.keySet());
@@ -121,6 +108,6 @@ final class Findings {
                 aborted.stream().map(AbortedTransaction::producerId).collect(Collectors.toSet()),
                 keepsTransactions,
                 takenBack,
-                new Positions(new HashMap<>(starts)));
+                lossy ? new Positions(new HashMap<>(starts)) : Positions.NONE);
     }
 }
