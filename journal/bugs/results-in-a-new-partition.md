@@ -16,7 +16,7 @@ A partition joins the recovery point only once it has caught up. Until then it h
 
 Only records from before the topic joined are passed over. They have the epochs of an earlier band, so a copy that is empty or in this generation's band holds offsets up like any other.
 
-A partition of which the standby has no copy with a leader still holds nothing up after 10 s.
+So does a partition that no leader on the standby copies, once the writer has added to it.
 
 ## Test
 
@@ -24,4 +24,4 @@ The case `results_in_a_new_partition`, and `CausesTest`.
 
 ## Cost
 
-Offsets and log starts wait for a new partition's backlog, and for the last part of a first copy.
+Offsets and log starts wait for a new partition's backlog, and for the last part of a first copy. They also wait for a topic that is written and that the standby cannot create.

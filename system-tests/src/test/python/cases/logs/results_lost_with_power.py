@@ -9,7 +9,9 @@ import time
 
 from confluent_kafka import Consumer, Producer
 
-from lib import CONTROL, QUIET, admin, attempt, committed, main, named, need, pair, read, say, write
+from lib import CONTROL, QUIET, admin, attempt, main, named, need, pair, read, say, until, write
+from logs import commit
+from polling import stored
 
 N, PARTS = 400, 40
 
@@ -19,6 +21,8 @@ def check():
         p.topics(**{"in": 1, "out": PARTS})
         write(p.clients, "in", named("i", 0, N))
         p.settle()
+        commit(p.east, "idle", "in", 7)
+        until(lambda: stored(p.west, "idle", "in") == 7, "an earlier commit crosses")
         time.sleep(35)  # The inputs are on disk.
         c = Consumer(
             {
@@ -55,7 +59,7 @@ def check():
         while time.time() < end:
             c.commit(batch[-1], asynchronous=False)
             time.sleep(0.02)  # As a consumer does that commits at each poll.
-        say("before the crash the standby has the group at", committed(p.west, "g", "in"))
+        say("before the crash the standby has the group at", stored(p.west, "g", "in"))
         for node in ("west/201", "west/291"):
             pid = int(open(f"{p.folder}/{node}/pid").read().split()[0])
             assert p.folder in open(f"/proc/{pid}/cmdline").read()
@@ -73,7 +77,7 @@ def check():
         report = json.loads(done.stdout)
         need("partitions" in report, f"inconclusive: {done.stdout}")
         cuts = {e["partition"]: e["cut_offset"] for e in report["partitions"] if e["topic"] == "out"}
-        at = committed(p.west, "g", "in")
+        at = stored(p.west, "g", "in")
         say(
             "exit",
             done.returncode,
@@ -94,8 +98,8 @@ def check():
             not gone,
             f"{len(gone)} surviving inputs below the group's offset {at} have no result, in partitions that opened",
         )
+        need(stored(p.west, "idle", "in") == 7, "a commit from long before the loss of power is gone")
         return "every committed input has its result"
 
 
-# What a loss of power takes is up to the kernel.
-main(check, known="have no result, in partitions that opened", race=True)
+main(check)

@@ -10,6 +10,9 @@ public interface Effects {
     /** Tests a record of the offsets shadow, by its own offset and epoch. The shadow goes by {@code Shadow.pointId()}. */
     Predicate<Position> safeOffsets(Link link, PartitionId shadow);
 
+    /** Whether this cluster is promoted after a loss of power, so that offsets which had taken effect may no longer be safe. */
+    boolean hasLostPower(Link link);
+
     /** The highest log start that a copy may take now. */
     long startLimit(Link link, PartitionId partition);
 }

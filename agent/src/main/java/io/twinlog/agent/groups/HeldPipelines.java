@@ -3,6 +3,7 @@ package io.twinlog.agent.groups;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,8 +22,10 @@ final class HeldPipelines {
     private HeldPipelines() {}
 
     /** Any group may be a pipeline: a flip or a reset leaves its offsets as plain commits. */
-    static void hold(Shard shard, List<CoordinatorRecord> records) {
-        for (String name : shard.knowsNotes() ? shard.names() : List.<String>of()) {
+    static void hold(Shard shard, Set<String> earlier, List<CoordinatorRecord> records) {
+        Set<String> names = new HashSet<>(earlier);
+        names.addAll(shard.names());
+        for (String name : shard.knowsNotes() ? names : Set.<String>of()) {
             if (!shard.isLocal(name) && !ShareOffsets.isHolder(name) && !shard.isShareGroup(name)) {
                 LOG.warn("Group {} cannot commit in a transaction until its offsets are set", name);
                 shard.notes().put(Note.on(Note.Kind.BEHIND, name), records);

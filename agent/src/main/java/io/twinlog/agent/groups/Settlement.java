@@ -3,10 +3,12 @@ package io.twinlog.agent.groups;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -51,6 +53,9 @@ final class Settlement {
                     "An offsets shadow of link {} ends short of the recovery point, so its groups may repeat committed work",
                     link.name());
         }
+        boolean holds = isShort && reader.hasLostTail(link);
+        // Before any loses its offsets.
+        Set<String> known = holds ? coordinator.run((shard, records) -> Set.copyOf(shard.names())) : Set.of();
         Set<String> rewound = new TreeSet<>();
         Set<String> guests = reader.guests();
         boolean described = reader.describes(cuts.generation() - 1);
@@ -63,10 +68,8 @@ final class Settlement {
             boolean whole = reader.isWhole();
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
-                    (shard, records) -> writeOffsets(
-                            shard,
-                            Copies.withoutOwn(shard, whole ? groups : Copies.overEarlier(shard, groups), guests),
-                            records)));
+                    (shard, records) ->
+                            writeOffsets(shard, Copies.withoutOwn(shard, toKeep(shard, groups), guests), records)));
             cut.entrySet().stream()
                     .filter(group -> group.getValue().readLostRecords())
                     .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
@@ -81,9 +84,9 @@ final class Settlement {
                     link.name());
         }
         GroupMark theirs = reader.mark();
-        if (isShort && reader.hasLostTail(link)) {
+        if (holds) {
             coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
-                HeldPipelines.hold(shard, records);
+                HeldPipelines.hold(shard, known, records);
                 return Done.DONE;
             }));
         }
@@ -97,6 +100,26 @@ final class Settlement {
             return Done.DONE;
         }));
         return rewound;
+    }
+
+    /** The shadow's offsets, with those of the coordinator's earlier copies that may stand in for what it lacks. */
+    private Map<String, WriterGroup<CoordinatorRecord>> toKeep(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups) {
+        if (!reader.hasLostPower()) {
+            return reader.isWhole() ? groups : Copies.overEarlier(shard, groups);
+        }
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        for (String name : shard.names()) {
+            Map<Slot, Commit> earlier = new HashMap<>(shard.isCopy(name) ? shard.offsets(name) : Map.of());
+            earlier.keySet().removeIf(slot -> reader.overrides(name, slot));
+            if (!earlier.isEmpty()) {
+                all.put(
+                        name,
+                        all.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of()))
+                                .over(earlier));
+            }
+        }
+        return all;
     }
 
     /** Ends what was going on here in the writer's groups: a stray consumer, or an earlier try at this. */

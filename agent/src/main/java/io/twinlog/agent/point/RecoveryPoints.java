@@ -16,6 +16,8 @@ public final class RecoveryPoints implements Component {
     /** Since this protocol the standby finds points by itself, and group coordinators tell whose offsets a transaction holds. */
     static final int PROTOCOL = 2;
 
+    private final Broker broker;
+    private final PowerLosses powerLosses;
     private final Markers markers;
     private final WriterPoints writer;
     private final ReplicaCoverage coverage;
@@ -24,6 +26,7 @@ public final class RecoveryPoints implements Component {
     private final EarlyAcks acks;
 
     public RecoveryPoints(Broker broker) {
+        this.broker = broker;
         Coordinator coordinator = new Coordinator(broker);
         DecidedCommits decided = new DecidedCommits(coordinator);
         markers = new Markers(broker, coordinator, decided);
@@ -31,6 +34,7 @@ public final class RecoveryPoints implements Component {
         coverage = new ReplicaCoverage(broker);
         SafeEffects effects = new SafeEffects(broker);
         standby = new StandbyPoints(broker, coverage, effects);
+        powerLosses = new PowerLosses(broker, effects::keptUntil);
         acks = new EarlyAcks(broker);
         beats = new BrokerBeats(broker, coordinator, decided, coverage, effects, acks);
         beats.serve();
@@ -54,6 +58,7 @@ public final class RecoveryPoints implements Component {
     @Override
     public void start() {
         coverage.start();
+        broker.threads().repeat("power-losses", PowerLosses.EVERY, powerLosses::tidy);
     }
 
     @Override

@@ -125,10 +125,21 @@ final class SafeEffects implements Effects {
         if (!held || losesNothing(view, link)) {
             return record -> true;
         }
-        Mark safe = stored.map(offsets -> offsets.marks().byPartition().get(shadow))
-                .orElse(Mark.START)
-                .max(heard(link).map(last -> last.offsets().get(shadow)).orElse(Mark.START));
+        Mark safe = hasLostPower(link)
+                ? markOf(stored(view, link, SafeOffsets.MARKED_KEY).or(() -> stored), shadow)
+                : markOf(stored, shadow)
+                        .max(heard(link).map(last -> last.offsets().get(shadow)).orElse(Mark.START));
         return record -> safe.covers(record.offset(), record.leaderEpoch());
+    }
+
+    private static Mark markOf(Optional<SafeOffsets> stored, PartitionId shadow) {
+        return stored.map(offsets -> offsets.marks().byPartition().get(shadow)).orElse(Mark.START);
+    }
+
+    @Override
+    public boolean hasLostPower(Link link) {
+        LinkView view = broker.view();
+        return !link.phase().mirrors() && !losesNothing(view, link) && PowerLosses.isNoted(view, link);
     }
 
     @Override
@@ -154,7 +165,11 @@ final class SafeEffects implements Effects {
     }
 
     private static Optional<SafeOffsets> stored(LinkView view, Link link) {
-        return view.attachment(link.name(), SafeOffsets.KEY, SafeOffsets.class)
+        return stored(view, link, SafeOffsets.KEY);
+    }
+
+    private static Optional<SafeOffsets> stored(LinkView view, Link link, String key) {
+        return view.attachment(link.name(), key, SafeOffsets.class)
                 .filter(offsets -> offsets.generation() == followed(link).generation());
     }
 

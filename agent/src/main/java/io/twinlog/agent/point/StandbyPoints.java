@@ -301,6 +301,11 @@ final class StandbyPoints {
         }
 
         @Override
+        public void markSoon(Set<PartitionId> partitions) {
+            points.markSoon(partitions);
+        }
+
+        @Override
         public void deletedEarly(Set<PartitionId> partitions) {
             BeatHealth.recordEarlyDeletion(broker, last, points.describe(partitions));
         }

@@ -2,6 +2,7 @@ package io.twinlog.agent.records;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.mirror.Restores;
+import io.twinlog.agent.point.PowerLosses;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.report.Event;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.common.utils.Utils;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Notices that a writer's broker went down with its machine, and so may have lost what it had not synced. Its logs need
  * not show that, since all of it may lie beyond the cuts. If a failover follows, the rejoin puts it in the history.
+ * A standby's broker tells its cluster instead.
  */
 final class Reboots {
     static final Duration EVERY = Duration.ofSeconds(1);
@@ -44,8 +47,17 @@ final class Reboots {
     private final List<Path> disks;
     private final Map<UUID, Long> stamps = new HashMap<>();
 
-    /** @param stamps the links that may have lost records, each with its {@linkplain Restores stamp} at the next start */
-    record Unsynced(Map<UUID, Long> stamps) {}
+    private final Set<UUID> copies = new HashSet<>();
+
+    /**
+     * @param stamps the links that may have lost records, each with its {@linkplain Restores stamp} at the next start
+     * @param copies those of which this was a standby, until its cluster has been told
+     */
+    record Unsynced(Map<UUID, Long> stamps, Set<UUID> copies) {
+        Unsynced {
+            copies = Objects.requireNonNullElse(copies, Set.of());
+        }
+    }
 
     Reboots(Broker broker, Journal journal) {
         this.broker = broker;
@@ -59,8 +71,9 @@ final class Reboots {
         for (Path disk : disks) {
             try {
                 if (Files.exists(disk.resolve(UNSYNCED))) {
-                    stamps.putAll(Json.read(Files.readString(disk.resolve(UNSYNCED)), Unsynced.class)
-                            .stamps());
+                    Unsynced earlier = Json.read(Files.readString(disk.resolve(UNSYNCED)), Unsynced.class);
+                    stamps.putAll(earlier.stamps());
+                    copies.addAll(earlier.copies());
                 }
                 if (wentDownWithItsMachine(disk, boot)) {
                     suspectAll();
@@ -100,6 +113,20 @@ final class Reboots {
         broker.links().stream()
                 .filter(Reboots::holdsOnlyCopy)
                 .forEach(link -> stamps.put(link.spec().id(), Restores.stamp(broker.view(), link)));
+        broker.links().stream()
+                .filter(link -> !link.phase().writerSide())
+                .forEach(link -> copies.add(link.spec().id()));
+    }
+
+    /** Blocks. */
+    synchronized void tell() {
+        if (!copies.isEmpty()) {
+            broker.links().stream()
+                    .filter(link -> copies.contains(link.spec().id()))
+                    .forEach(link -> PowerLosses.note(broker, link));
+            copies.clear();
+            store();
+        }
     }
 
     private static boolean holdsOnlyCopy(Link link) {
@@ -152,7 +179,9 @@ final class Reboots {
     }
 
     private void store() {
-        disks.forEach(disk -> write(disk.resolve(UNSYNCED), stamps.isEmpty() ? "" : Json.write(new Unsynced(stamps))));
+        disks.forEach(disk -> write(
+                disk.resolve(UNSYNCED),
+                stamps.isEmpty() && copies.isEmpty() ? "" : Json.write(new Unsynced(stamps, copies))));
     }
 
     /** Kafka finds a failed disk by itself. */

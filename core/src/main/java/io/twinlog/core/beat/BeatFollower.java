@@ -71,6 +71,9 @@ public final class BeatFollower {
         @Nullable
         Long commitsKeptUntilNanos();
 
+        /** Asks the recovery point to mark these partitions without waiting for their turn. */
+        void markSoon(Set<PartitionId> partitions);
+
         /** These copies delete records although a failover may lose what was acknowledged before the deletion. */
         void deletedEarly(Set<PartitionId> partitions);
     }
@@ -111,6 +114,11 @@ public final class BeatFollower {
     private long storedUntilNanos = Track.UNDATED;
     private long storedAtNanos = -STORE_EVERY.toNanos();
     private boolean storing;
+
+    private @Nullable MarkedOffsets marking;
+    private @Nullable MarkedOffsets marked;
+    private long markingAtNanos = -STORE_EVERY.toNanos();
+    private boolean storingMarked;
 
     public BeatFollower(Standby standby, Surroundings around, Link link) {
         this.standby = standby;
@@ -236,8 +244,10 @@ public final class BeatFollower {
         long until = causes.protectedUntil(commitsUntil());
         untold |= causes.offsets.release(until);
         store(link, until);
+        storeMarked(link, until);
         // A deletion waits for the offset commits before it too, as Streams purges what it has committed.
-        Set<PartitionId> early = causes.releaseStarts(Math.min(until, storedUntilNanos), now());
+        long committedUntil = Math.min(storedUntilNanos, marked == null ? Track.UNDATED : marked.untilNanos);
+        Set<PartitionId> early = causes.releaseStarts(Math.min(until, committedUntil), now());
         if (!early.isEmpty()) {
             around.deletedEarly(early);
         }
@@ -327,22 +337,53 @@ public final class BeatFollower {
         }
         storing = true;
         storedAtNanos = now();
-        String json = Json.write(new SafeOffsets(source.generation(), new Marks(safe)));
-        standby.network()
-                .call(
-                        Address.CONTROLLER,
-                        new Store.CommitLink(link.at(), link, Map.of(SafeOffsets.KEY, json)),
-                        CALL_LIMIT)
-                .whenCompleteAsync(
-                        (committed, failure) -> {
-                            storing = false;
-                            if (failure == null && committed.applied()) {
-                                established.complete(Done.DONE);
-                                stored = safe;
-                                storedUntilNanos = until;
-                            }
-                        },
-                        standby.loop());
+        commit(link, SafeOffsets.KEY, safe).thenAccept(applied -> {
+            storing = false;
+            if (applied) {
+                established.complete(Done.DONE);
+                stored = safe;
+                storedUntilNanos = until;
+            }
+        });
+    }
+
+    /** They follow the point's own sweep, unless a log start waits for them. */
+    private void storeMarked(Link link, long keptUntil) {
+        if (marking == null
+                && keptUntil >= 0
+                && causes.offsets.safeUntil(causes.tracks.latestNanos()) >= 0
+                && (marked == null || !causes.starts.isEmpty() || !marked.offsets.equals(causes.offsets.safe()))
+                && now() - markingAtNanos >= (causes.starts.isEmpty() ? STORE_EVERY : STORE_FOR_STARTS).toNanos()) {
+            markingAtNanos = now();
+            marking = new MarkedOffsets(causes, partition -> standby.stored().mark(partition));
+        }
+        MarkedOffsets next = marking;
+        if (next == null || storingMarked) {
+            return;
+        }
+        Set<PartitionId> unmarked = next.unmarked();
+        around.markSoon(causes.starts.isEmpty() ? Set.of() : unmarked);
+        if (!unmarked.isEmpty()) {
+            return;
+        }
+        marking = null;
+        if (marked != null && marked.offsets.equals(next.offsets)) {
+            marked = next;
+            return;
+        }
+        storingMarked = true;
+        commit(link, SafeOffsets.MARKED_KEY, next.offsets).thenAccept(applied -> {
+            storingMarked = false;
+            marked = applied ? next : marked;
+        });
+    }
+
+    /** Completes on the loop. */
+    private CompletableFuture<Boolean> commit(Link link, String key, Map<PartitionId, Mark> offsets) {
+        String json = Json.write(new SafeOffsets(source.generation(), new Marks(offsets)));
+        return standby.network()
+                .call(Address.CONTROLLER, new Store.CommitLink(link.at(), link, Map.of(key, json)), CALL_LIMIT)
+                .handleAsync((committed, failure) -> failure == null && committed.applied(), standby.loop());
     }
 
     private long commitsUntil() {

@@ -79,13 +79,18 @@ final class Causes {
 
     boolean holdsUp(PartitionId partition, Track track) {
         return isProtected.test(partition)
-                || isPastOlderRecords(track.copy())
+                || isPastOlderRecords(track)
                 || tracks.latestNanos() - track.firstSeenNanos() < JOINING.toNanos();
     }
 
     /** Only the first copy of what a topic held before it joined the link may be passed over. */
-    private boolean isPastOlderRecords(Extent copy) {
-        return copy.isKnown() && (copy.arrived() <= copy.start() || copy.leaderEpoch() >= firstEpoch);
+    private boolean isPastOlderRecords(Track track) {
+        Extent copy = track.copy();
+        if (!copy.isKnown()) {
+            // No leader copies it, so any result that it has taken would be lost.
+            return !track.written().isKnown() || track.written().leaderEpoch() >= firstEpoch;
+        }
+        return copy.arrived() <= copy.start() || copy.leaderEpoch() >= firstEpoch;
     }
 
     /** Whether nothing is on its way or waiting. */

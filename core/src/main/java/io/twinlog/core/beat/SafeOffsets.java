@@ -9,4 +9,7 @@ import io.twinlog.core.point.Marks;
 public record SafeOffsets(int generation, Marks marks) {
     /** The name of the attachment. */
     public static final String KEY = "safe-offsets";
+
+    /** The name of one with older offsets, which also survive a loss of power. */
+    public static final String MARKED_KEY = KEY + ".marked";
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class PointFinder {
     private static final Duration CALL_LIMIT = Duration.ofSeconds(4);
     private static final int SLICES = 10;
 
+    /** So many partitions may be marked out of turn in one pass. */
+    private static final int MOST_HURRIED = 200;
+
     /** While one partition lags, each pass reads again all that waits for it. Passes then grow rarer. */
     private static final Duration PAUSE_PER_ENTRY = Duration.ofNanos(50_000);
 
@@ -47,6 +51,7 @@ final class PointFinder {
     /** Partitions that the sweep could not read on in. */
     private final Set<PartitionId> unswept = new HashSet<>();
 
+    private Set<PartitionId> hurried = Set.of();
     private Set<PartitionId> barred = Set.of();
     private Set<PartitionId> lastInputs = Set.of();
     private Map<Place, Long> leftOutSince = Map.of();
@@ -72,7 +77,11 @@ final class PointFinder {
         return inputEpochs;
     }
 
-    /** Where commits wait for a round. */
+    void hurry(Set<PartitionId> partitions) {
+        hurried = partitions.stream().limit(MOST_HURRIED).collect(Collectors.toSet());
+    }
+
+    /** Where commits or log starts wait for a round. */
     Set<PartitionId> barred() {
         return barred;
     }
@@ -207,6 +216,7 @@ final class PointFinder {
                 Set<PartitionId> wanted = Selection.named(layout, stretches.values());
                 wanted.addAll(wanted.isEmpty() ? Set.of() : lastInputs);
                 wanted.addAll(swept);
+                wanted.addAll(hurried);
                 return read(wanted);
             }
         }
@@ -321,8 +331,9 @@ final class PointFinder {
 
         private void noteUnreadable(Selection selection) {
             Set<PartitionId> now = new HashSet<>(unreadable);
-            now.removeIf(partition ->
-                    !selection.awaited().contains(partition) && !Layout.isLog(partition, Shadow.TRANSACTIONS));
+            now.removeIf(partition -> !selection.awaited().contains(partition)
+                    && !hurried.contains(partition)
+                    && !Layout.isLog(partition, Shadow.TRANSACTIONS));
             now.addAll(selection.doubtful());
             // A marker that was here before a time by which every commit is kept can be of none.
             selection.leftOut(true).stream()

@@ -122,6 +122,11 @@ public final class PointFollower {
         finder.inputEpochs().add(askedAtNanos, lastEpochs);
     }
 
+    /** Has the next passes mark these partitions out of turn, in place of those named before. */
+    public void markSoon(Set<PartitionId> partitions) {
+        finder.hurry(partitions);
+    }
+
     /** The time before which the stored point keeps every acknowledged commit; null if that is not known. */
     public @Nullable Long keptUntilNanos() {
         PointKeeper.Freshness known = freshness();

@@ -75,6 +75,36 @@ class CausesTest {
     }
 
     @Test
+    void aNewPartitionThatNoLeaderCopiesHoldsThingsUp() {
+        unprotected.add(RESULTS);
+        beat(1, INPUT, at(0, 0, -1));
+        beat(2, RESULTS, at(0, 10, EpochBands.firstEpoch(1)));
+        beat(20, INPUT, at(0, 0, -1));
+        assertThat(causes.protectedUntil(NO_COMMITS)).isEqualTo(SECOND);
+
+        beat(21, RESULTS, Extent.UNKNOWN);
+        assertThat(causes.protectedUntil(NO_COMMITS)).isEqualTo(SECOND);
+    }
+
+    @Test
+    void offsetsSurviveALossOfPowerOnceThePointHasMarkedWhatCameBefore() {
+        Map<PartitionId, Mark> point = new HashMap<>(Map.of(RESULTS, new Mark(4, 1, 4)));
+        beat(1, RESULTS, at(0, 10, 1));
+        MarkedOffsets marked = new MarkedOffsets(causes, point::get);
+        beat(2, RESULTS, at(0, 20, 1));
+        assertThat(marked.unmarked()).containsExactly(RESULTS);
+        point.put(RESULTS, new Mark(10, 1, 10));
+        assertThat(marked.unmarked()).isEmpty();
+
+        // An unclean election takes the end that they waited for.
+        marked = new MarkedOffsets(causes, point::get);
+        beat(3, RESULTS, at(0, 9, 2));
+        assertThat(marked.unmarked()).containsExactly(RESULTS);
+        point.put(RESULTS, new Mark(9, 2, 9));
+        assertThat(marked.unmarked()).isEmpty();
+    }
+
+    @Test
     void anUnprotectedPartitionCountsInTheLossButHoldsUpNothingForLong() {
         unprotected.add(RESULTS);
         beat(1, INPUT, at(0, 0, -1));
