@@ -1,15 +1,17 @@
 """The writer loses power behind a cut line, and with it the ends of its logs. The standby must follow at once, and a planned
 switchover must then open every partition with all that the writer has, also after the quarantine is purged.
 
-`idle` takes no more writes. `emptied` had no record left on either cluster. `purged` is deleted past the loss afterwards.
+`idle` takes no more writes. `emptied` had no record left on either cluster. `purged` is deleted past the loss afterwards,
+and its leader restarts before the standby looks.
 """
 
 import os
 import time
 
 from files import lose_tail
-from lib import committed, main, named, need, pair, read, until, write
+from lib import main, named, need, pair, read, until, write
 from logs import await_marks, await_ready, commit, exported, extent, state, trim
+from polling import stored
 
 TOPICS = ("idle", "emptied", "purged")
 SINGLY = {"batch.num.messages": 1}
@@ -38,13 +40,17 @@ def check():
             write(p.east, topic, named("new", 0, 200), **SINGLY)
         trim(p.east, "purged", kept["purged"] + 5)
         commit(p.east, "g", "purged", kept["purged"] + 5)
+        p.act("stop", "east/101")
+        p.act("start", "east/101")
+        until(lambda: all(state(p.east, topic).leader > 0 for topic in TOPICS), "leaders again")
+        need(extent(p.east, "purged")[0] == kept["purged"] + 5, "inconclusive: the restart forgot the deletion")
         p.act("heal", "east")
 
         end = time.monotonic() + 60
         while behind := [topic for topic in TOPICS if extent(p.west, topic) != extent(p.east, topic)]:
             need(time.monotonic() < end, f"a minute after the line came back, {behind} differ from the writer's")
             time.sleep(1)
-        until(lambda: committed(p.west, "g", "purged") == kept["purged"] + 5, "the group's offset has crossed")
+        until(lambda: stored(p.west, "g", "purged") == kept["purged"] + 5, "the group's offset has crossed")
         lost = {value for topic in ("idle", "purged") for value in named(topic, kept[topic], 148)}
         need(lost <= set(exported(p.west)), "what the writer lost is not all in quarantine")
         p.command("quarantine purge", p.west, "--topic", "idle,purged")

@@ -1,23 +1,66 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.store.Json;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.metadata.LeaderRecoveryState;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On the writer: each log's epochs as they were when this broker began to lead it. Kafka erases the epochs of records that it
- * deletes, and with them the sign that an election had discarded what a copy still holds there.
+ * deletes, and with them the sign that an election had discarded what a copy still holds there. Those of an unclean election
+ * are stored too, for later leaders.
  */
 final class ElectedLineages {
-    private final Map<UnifiedLog, Elected> byLog = Collections.synchronizedMap(new WeakHashMap<>());
+    static final Duration EVERY = Duration.ofMillis(250);
+    private static final String PREFIX = "elected.";
 
-    private record Elected(int leaderEpoch, Lineage lineage) {}
+    /** Of more sets of elections in one generation, the oldest go. */
+    private static final int MOST_STORED = 1000;
+
+    private final Broker broker;
+    private final Map<UnifiedLog, Elected> byLog = Collections.synchronizedMap(new WeakHashMap<>());
+    private final Queue<Unstored> unstored = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable Index index;
+
+    record Elected(PartitionId partition, int leaderEpoch, Lineage lineage) {}
+
+    record Stored(List<Elected> logs) {}
+
+    private record Unstored(String topic, Elected elected) {}
+
+    private record Index(Object settings, Map<PartitionId, List<Elected>> byPartition) {}
+
+    ElectedLineages(Broker broker) {
+        this.broker = broker;
+    }
 
     void elected(UnifiedLog log, int leaderEpoch) {
-        byLog.put(log, new Elected(leaderEpoch, Logs.lineage(log)));
+        Elected elected = new Elected(LinkView.id(log), leaderEpoch, Logs.lineage(log));
+        byLog.put(log, elected);
+        PartitionRegistration state = Logs.registration(broker, log.topicPartition());
+        if (state != null && state.leaderRecoveryState == LeaderRecoveryState.RECOVERING) {
+            unstored.add(new Unstored(log.topicPartition().topic(), elected));
+        }
     }
 
     /** For a log that has become a copy, and so changes without an election. */
@@ -25,13 +68,73 @@ final class ElectedLineages {
         byLog.remove(log);
     }
 
+    /** Blocks. The driver also removes those of earlier generations. */
+    void store() {
+        LinkView view = broker.view();
+        unstored.removeIf(each -> view.linkOfTopic(each.topic()) == null);
+        for (Link link : view.links()) {
+            List<Unstored> own = unstored.stream()
+                    .filter(each -> link.equals(view.linkOfTopic(each.topic())))
+                    .toList();
+            Map<String, String> changes = new HashMap<>();
+            if (!own.isEmpty() && link.phase().writerSide()) {
+                changes.put(
+                        prefix(link) + System.currentTimeMillis() + "." + UUID.randomUUID(),
+                        Json.write(
+                                new Stored(own.stream().map(Unstored::elected).toList())));
+            }
+            if (broker.isDriver()) {
+                names(view, link, PREFIX)
+                        .filter(name -> !name.startsWith(prefix(link)))
+                        .forEach(name -> changes.put(name, ""));
+                names(view, link, prefix(link))
+                        .sorted(Collections.reverseOrder())
+                        .skip(MOST_STORED)
+                        .forEach(name -> changes.put(name, ""));
+            }
+            Attachments.store(broker, link, changes);
+            unstored.removeAll(Set.copyOf(own));
+        }
+    }
+
     /** Where a copy parts from a log, if that lies among its deleted records; NO_CONFLICT otherwise. */
     long deletedConflict(UnifiedLog log, Lineage copy) {
-        Elected elected = byLog.get(log);
-        if (elected == null || copy.position(copy.end()).leaderEpoch() >= elected.leaderEpoch()) {
-            return Alignment.Log.NO_CONFLICT;
+        List<Elected> elections = new ArrayList<>();
+        // A later election may have brought the records back, so a copy that can be compared whole goes by that.
+        if (!copy.eras().isEmpty() && copy.eras().get(0).start() < log.logStartOffset()) {
+            elections.addAll(stored().getOrDefault(LinkView.id(log), List.of()));
         }
-        long shared = copy.sharedEnd(elected.lineage());
-        return shared < Math.min(copy.end(), log.logStartOffset()) ? shared : Alignment.Log.NO_CONFLICT;
+        Stream.ofNullable(byLog.get(log)).forEach(elections::add);
+        int lastEpoch = copy.position(copy.end()).leaderEpoch();
+        return elections.stream()
+                .filter(elected -> lastEpoch < elected.leaderEpoch())
+                .mapToLong(elected -> copy.sharedEnd(elected.lineage()))
+                .filter(shared -> shared < Math.min(copy.end(), log.logStartOffset()))
+                .min()
+                .orElse(Alignment.Log.NO_CONFLICT);
+    }
+
+    private Map<PartitionId, List<Elected>> stored() {
+        LinkView view = broker.view();
+        Index known = index;
+        if (known == null || known.settings() != view.image().configs()) {
+            known = new Index(
+                    view.image().configs(),
+                    view.links().stream()
+                            .flatMap(link -> names(view, link, prefix(link))
+                                    .flatMap(name -> view.attachment(link.name(), name, Stored.class).stream()))
+                            .flatMap(stored -> stored.logs().stream())
+                            .collect(Collectors.groupingBy(Elected::partition)));
+            index = known;
+        }
+        return known.byPartition();
+    }
+
+    private static String prefix(Link link) {
+        return PREFIX + link.generation() + ".";
+    }
+
+    private static Stream<String> names(LinkView view, Link link, String prefix) {
+        return view.attachmentNames(link.name()).stream().filter(name -> name.startsWith(prefix));
     }
 }

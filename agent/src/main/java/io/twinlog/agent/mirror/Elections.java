@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Elections {
     private final Broker broker;
     private final Absences absences;
-    final ElectedLineages lineages = new ElectedLineages();
+    final ElectedLineages lineages;
     private volatile @Nullable Thread electing;
 
     private boolean newLeader;
@@ -38,6 +38,7 @@ final class Elections {
     Elections(Broker broker, Absences absences) {
         this.broker = broker;
         this.absences = absences;
+        lineages = new ElectedLineages(broker);
     }
 
     void begin(Partition partition) {

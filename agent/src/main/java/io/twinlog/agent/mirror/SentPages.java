@@ -40,7 +40,7 @@ final class SentPages {
     }
 
     /** A last block is filled up with zeros, which after a crash Kafka removes only from the active segment. */
-    private static void rewrite(Path segment, long position, boolean active) throws IOException {
+    static void rewrite(Path segment, long position, boolean active) throws IOException {
         int size = (int) Files.getFileStore(segment).getBlockSize();
         long start = position - position % size;
         ByteBuffer block =
