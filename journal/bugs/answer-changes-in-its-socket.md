@@ -1,7 +1,7 @@
 # A stuck reader of the old writer gets zeros
 
 IDs: K46
-State: fixed
+State: fixed where the file system has direct writes
 Found by: a model testing rejoins in the drill
 
 ## How it showed
@@ -22,7 +22,7 @@ such an answer at a cut, and fetches again.
 
 ## Test
 
-The case `unread_answer`, which was an expected failure before.
+The case `unread_answer`, which was an expected failure before. `SentPagesTest` expects the zeros where there is no direct write. A reader's checksum finds them, so it gets an error and no wrong record.
 
 ## Cost
 

@@ -17,13 +17,13 @@ What could not be compared counted as shared. Kafka erases the epochs of deleted
 After a restore, what cannot be compared counts as different, until the rejoin has ended. This is the rule of the refused 0.4.0, with the rejoin in place of its list of proven copies.
 For elections, a leader remembers the epochs that its log had when it began to lead (`ElectedLineages`). At a rejoin the cut's epoch bounds the shared part too.
 
-That memory is lost if the leader changes or restarts again before the standby looks. Such an election then still passes for plain retention. A history of epochs on every
-replica would be needed, and a replica that is copied after the deletion could not have it.
+At first that memory was lost if the leader changed or restarted before the standby looked. Now an unclean election's epochs are also stored in the writer's metadata log, within a quarter of a second
+and for the rest of the generation.
 
 ## Test
 
-The case `restored_writer_lacks` fails on 0.3.0. `writer_loses_tails` failed with the other fixes in place and without the remembered epochs. `SourceLogTest` has the cut's epoch.
+The case `restored_writer_lacks` fails on 0.3.0. `writer_loses_tails` failed with the other fixes in place and without the remembered epochs, and with a restart it fails without the stored ones. `SourceLogTest` has the cut's epoch.
 
 ## Cost
 
-After a restore the quarantine can hold records that were not lost.
+After a restore the quarantine can hold records that were not lost. An unclean election costs a commit in the writer's metadata log.
