@@ -20,7 +20,6 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -193,7 +192,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case ACCEPT_RESTORE -> world.acceptRestore();
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
-            case CHANGE_LEADER_IN_A_COPY -> changeLeaderInACopy(random);
+            case CHANGE_LEADER_IN_A_COPY -> SimMissedMarker.stage(this, world, random);
             case WAIT_HOURS -> waitHours();
             case BACK_UP -> backup = world.isFlipping() || world.writerWasRestored ? backup : world.writer.backup();
             case RESTORE -> restore(random);
@@ -250,7 +249,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         }
     }
 
-    private void rounds(int count) {
+    void rounds(int count) {
         for (int i = 0; i < count; i++) {
             world.round();
         }
@@ -444,13 +443,13 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         return Optional.of(random).filter(RandomGenerator::nextBoolean);
     }
 
-    private static void roll(UnifiedLog log) throws IOException {
+    static void roll(UnifiedLog log) throws IOException {
         if (log.activeSegment().size() > 0) {
             log.roll();
         }
     }
 
-    private void clean(SimBroker broker, RandomGenerator random) {
+    void clean(SimBroker broker, RandomGenerator random) {
         List<SimLedger.Entry> before = world.promises.ledger.read(broker.log());
         broker.run(() -> {
             if (world.topic.compact) {
@@ -507,7 +506,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     /** A cluster that compacts is level first: in any Kafka, one that is away for so long misses tombstones. */
-    private void waitHours() {
+    void waitHours() {
         if (world.topic.compact) {
             world.brokers().stream()
                     .filter(broker -> !broker.up && (standbyCompacts || broker.cluster == world.writer))
@@ -580,33 +579,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             late.follow();
         }
         electUncleanly(late);
-    }
-
-    /** A new replica gets an aborted transaction's batch from one leader, and the next has compacted its marker away. */
-    private void changeLeaderInACopy(RandomGenerator random) {
-        SimCluster writer = world.writer;
-        SimBroker cleaned = writer.brokers.get(1);
-        SimBroker late = writer.brokers.get(2);
-        if (!world.topic.compact) {
-            return;
-        }
-        world.transact(SimWorld.KEYS + 1, ControlRecordType.ABORT);
-        for (int pass = 0; pass < 4; pass++) {
-            world.transact(0, ControlRecordType.COMMIT);
-            waitHours();
-            rounds(5);
-            world.doAllChores();
-            cleaned.run(() -> roll(cleaned.log()));
-            clean(cleaned, random);
-        }
-        writer.crash(late, Optional.empty());
-        late.run(late.kafka::wipe);
-        writer.start(late);
-        world.answerBytes = 1;
-        for (int i = 0; i < 4 && late.log().logEndOffset() == 0; i++) {
-            late.follow();
-        }
-        writer.elect(cleaned);
     }
 
     /** Release 0.3.0 stored no {@link Acceptance}. */

@@ -1,0 +1,36 @@
+package io.twinlog.agent.mirror;
+
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+
+/** A new replica gets an aborted transaction's batch from one leader, and the next has compacted its marker away. */
+final class SimMissedMarker {
+    private SimMissedMarker() {}
+
+    static void stage(SimSchedule steps, SimWorld world, RandomGenerator random) {
+        SimCluster writer = world.writer;
+        SimBroker cleaned = writer.brokers.get(1);
+        SimBroker late = writer.brokers.get(2);
+        if (!world.topic.compact) {
+            return;
+        }
+        world.transact(SimWorld.KEYS + 1, ControlRecordType.ABORT);
+        for (int pass = 0; pass < 4; pass++) {
+            world.transact(0, ControlRecordType.COMMIT);
+            steps.waitHours();
+            steps.rounds(5);
+            world.doAllChores();
+            cleaned.run(() -> SimSchedule.roll(cleaned.log()));
+            steps.clean(cleaned, random);
+        }
+        writer.crash(late, Optional.empty());
+        late.run(late.kafka::wipe);
+        writer.start(late);
+        world.answerBytes = 1;
+        for (int i = 0; i < 4 && late.log().logEndOffset() == 0; i++) {
+            late.follow();
+        }
+        writer.elect(cleaned);
+    }
+}
