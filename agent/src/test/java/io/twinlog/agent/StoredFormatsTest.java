@@ -9,6 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
@@ -32,19 +35,22 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.coordinator.transaction.generated.TransactionLogValue;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
- * What each release stored, taken from real disks: v1 by 0.1.0, and v1.2 by 0.2.0. Every later release must open it
- * whole. Never change a sample: add a folder for a release that stores something new.
+ * What each release stored, taken from real disks: v1 by 0.1.0, v1.2 by 0.2.0, and v1.3.1 by 0.3.0 and 0.3.1, but for
+ * the rarer attachments, which were written by hand. Every later release must open it whole.
+ * Never change a sample: add a folder for a release that stores something new.
  */
 class StoredFormatsTest {
     private static final Path FORMATS = Path.of("src/test/resources/formats");
     private static final Path SAMPLES = FORMATS.resolve("v1");
 
-    /** By the first word of an attachment's name. */
+    /** By the first word of an attachment's name. "coordinator" stands for settled.N. */
     private static final Map<String, String> ATTACHMENTS = Map.ofEntries(
             entry("", "core.link.Link"),
             entry("cuts", "core.link.Cuts"),
@@ -56,6 +62,24 @@ class StoredFormatsTest {
             entry("refill", "agent.mirror.Refills$Refill"),
             entry("access", "agent.sync.LocalAccess$Ledger"),
             entry("spares", "agent.follow.Spares"),
+            entry("safe-offsets", "core.beat.SafeOffsets"),
+            entry("held", "agent.mirror.Restores$Held"),
+            entry("lost-marks", "agent.mirror.LostMarks$Stored"),
+            entry("accepted", "agent.mirror.Acceptance"),
+            entry("unclean", "agent.mirror.UncleanSettings$Stored"),
+            entry("inherited", "core.sync.Inheritance"),
+            entry("topics-sorted", "agent.sync.LinkSync$Sorted"),
+            entry("uncompared", "core.link.Uncompared"),
+            entry("witnesses", "agent.links.OldBackups$Witnesses"),
+            entry("peers", "agent.broker.PeerBrokers$Stored"),
+            entry("names", "core.call.ClusterNames"),
+            entry("serving", "core.link.Serving"),
+            entry("departures", "core.permissions.Departures"),
+            entry("unsettled", "core.producers.Unsettled"),
+            entry("settled", "core.producers.Settled"),
+            entry("coordinator", "core.producers.Settled$Note"),
+            entry("retired", "agent.producers.RetiredLogs$End"),
+            entry("promoted", "core.producers.Promoted"),
             entry("closed", "core.link.ClosedListeners"));
 
     /** By the start of a sample's name. */
@@ -63,6 +87,8 @@ class StoredFormatsTest {
             "event", "core.report.Event",
             "quarantine-index", "core.call.Quarantined$Saved",
             "quarantine-piece", "core.call.Quarantined$Piece",
+            "producers", "core.call.Quarantined$Producers",
+            "deleted", "core.call.DeletedTopics$Kept",
             "reads", "core.call.Quarantined$Reads");
 
     /** Every record that is stored as JSON or CBOR. */
@@ -90,7 +116,7 @@ class StoredFormatsTest {
             Map<String, String> settings = Json.TEXT.readValue(sample.toFile(), new TypeReference<>() {});
             for (String key : settings.keySet()) {
                 String[] parts = key.split("[/#]", 4);
-                String kind = parts[2].split("\\.", 2)[0];
+                String kind = parts[2].startsWith("settled.") ? "coordinator" : parts[2].split("\\.", 2)[0];
                 String stored =
                         StateCodec.attachment(settings, parts[1], parts[2]).orElseThrow();
                 JsonNode opened = Json.TEXT.readTree(Json.write(Json.read(stored, type(ATTACHMENTS.get(kind)))));
@@ -169,6 +195,38 @@ class StoredFormatsTest {
                 .isEqualTo(2);
         assertThatThrownBy(() -> markIn(written.replace("\"version\":1", "\"version\":2")))
                 .hasMessageContaining("later format version");
+    }
+
+    @Test
+    void aStandbysGroupMarkKeepsItsPatterns() throws IOException {
+        String stored = Files.readString(FORMATS.resolve("v1.3.1/group-mark.json"));
+
+        assertKeeps(Json.TEXT.readTree(markIn(stored).toCommit(0).metadata()), Json.TEXT.readTree(stored));
+    }
+
+    @Test
+    void theNotesOfGroupsOpen() throws IOException {
+        assertThat(note("returned")).isEqualTo(Note.on(Note.Kind.RETURNED, "drill-group-0"));
+        assertThat(note("dismissed").kind()).isEqualTo(Note.Kind.DISMISSED);
+        assertThat(note("start")).isEqualTo(Note.start("drill-pipeline", new Slot("drill-input", 0)));
+
+        ByteBufferAccessor stored = sample("note-start.bin");
+        var value = new OffsetCommitValue(stored, stored.readShort());
+        Start start =
+                Start.of(new Commit(new Position(value.offset(), -1), value.metadata(), 0, -1, Commit.NO_TOPIC_ID));
+        assertThat(start).isEqualTo(new Start(46, 1, Start.State.HELD, 1561589268, Commit.NO_TOPIC_ID, 0));
+    }
+
+    private static Note note(String kind) throws IOException {
+        ByteBufferAccessor stored = sample("note-" + kind + "-key.bin");
+        assertThat(stored.readShort()).isEqualTo(new OffsetCommitKey().apiKey());
+        var key = new OffsetCommitKey(stored, (short) 0);
+        return Note.of(new Slot(key.topic(), key.partition()));
+    }
+
+    private static ByteBufferAccessor sample(String name) throws IOException {
+        return new ByteBufferAccessor(
+                ByteBuffer.wrap(Files.readAllBytes(FORMATS.resolve("v1.3.1").resolve(name))));
     }
 
     private static GroupMark markIn(String metadata) {
