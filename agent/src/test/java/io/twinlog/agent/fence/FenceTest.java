@@ -4,10 +4,12 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.BrokerHooks;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.report.Problem;
 import java.io.File;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -101,6 +103,30 @@ class FenceTest {
         } finally {
             writer.node.stop();
         }
+    }
+
+    @Test
+    void aWriteThatKafkaRefusedMakesNoDirectProducer() throws Exception {
+        FencedWriter writer = new FencedWriter(folder, NameFilter.ALL, Map.of());
+        try {
+            Request refused = produce(null);
+            writer.channel.sendResponse(
+                    refused, refused.body().getErrorResponse(0, Errors.TOPIC_AUTHORIZATION_FAILED.exception()));
+            assertThat(problems(writer)).doesNotContain("direct-producers");
+
+            acknowledge(writer);
+
+            assertThat(problems(writer)).contains("direct-producers");
+        } finally {
+            writer.node.stop();
+        }
+    }
+
+    private static List<String> problems(FencedWriter writer) {
+        Broker broker = writer.node.broker;
+        return broker.health().report(broker.view().chosen("link")).problems().stream()
+                .map(Problem::code)
+                .toList();
     }
 
     private static Map<Errors, Integer> acknowledge(FencedWriter writer) {
