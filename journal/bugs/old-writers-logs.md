@@ -16,7 +16,7 @@ Only logs that needed no change were compared with their cuts, and among them th
 ## Fix
 
 `OldWriters` compares each log before anything changes it, and leaves out those that this rejoin has changed. A short log or a restored cluster is recorded as `unsynced`,
-and a log that starts beyond its cut as `expired`. `lost` gives each its own reason, and only the first stops version 1 replays. Records whose segment is gone cannot be had. If it is still there they are saved and listed, and `lost` is incomplete all the same.
+and a log that starts beyond its cut as `expired`. `lost` gives each its own reason, and the second stops only [the transactions of producers that wrote there](half-of-an-expired-transaction.md). Records whose segment is gone cannot be had. If it is still there they are saved and listed, and `lost` is incomplete all the same.
 
 ## Test
 

@@ -127,6 +127,7 @@ class Upgrade:
         self.p.act("kill", old)
         report = self.command("failover", self.writer)
         self.failovers.append({"old": old, "generation": report["generation"]})
+        self.failovers[-1]["upgraded"] = all(r == NEW for node, r in self.release.items() if node.startswith(old))
         self.p.act("heal", old)
         time.sleep(8)
         self.start_region(old)
@@ -142,7 +143,9 @@ class Upgrade:
         say(
             f"lost in generation {generation}: {len(values)} values, exit {done.returncode}", done.stderr[-400:].strip()
         )
-        return done.returncode == 0, values
+        reasons = [line for line in done.stderr.splitlines() if line.startswith("This is not all")]
+        self.expect(done.returncode == bool(reasons), f"lost exits {done.returncode} with {reasons}")
+        return reasons, values
 
     # The load
 
@@ -267,9 +270,12 @@ class Upgrade:
         gone = {v for v, *_ in self.of("ACK") + self.of("COMMITTED")} - plain - ta
         listed = set()
         for failover in self.failovers:
-            complete, values = self.lost(failover["generation"])
+            reasons, values = self.lost(failover["generation"])
             listed |= values
-            self.expect(complete, f"lost is incomplete for generation {failover['generation']}")
+            self.expect(
+                ["a node of release 0.3.0" in reason for reason in reasons] == ([] if failover["upgraded"] else [True]),
+                f"lost gives {reasons} for generation {failover['generation']}",
+            )
             self.none(failover["lost"][1] - values - plain - ta, "listed as lost at first, but no longer")
         self.none(gone - listed, "acknowledged, gone, and not listed by lost")
 

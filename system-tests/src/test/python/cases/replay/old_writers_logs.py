@@ -1,18 +1,30 @@
 """`lost` is incomplete exactly when the old writer no longer has all that it wrote. Three failovers:
 
 1. A topic had grown, so the rejoin copies it again. Nothing is unknown, and version 1 transactions can be replayed.
-2. The old writer had deleted records that never crossed.
+2. The old writer had deleted records that never crossed, among them half of a transaction, which no replay may write,
+   and those of a topic that never crossed.
 3. The old writer comes back from a backup that ends below the writer's log start.
 """
 
 import os
 import time
 
-from confluent_kafka import Producer
-from confluent_kafka.admin import NewPartitions
+from confluent_kafka.admin import NewPartitions, NewTopic
 
-from books import brief, come_back, create, delete_records, fail_over, lost, replay, settle, stop_mirroring
-from lib import QUIET, admin, main, named, need, pair, until, write
+from books import (
+    brief,
+    come_back,
+    create,
+    delete_records,
+    fail_over,
+    lost,
+    replay,
+    settle,
+    stop_mirroring,
+    transact,
+    values,
+)
+from lib import admin, main, named, need, pair, until, write
 
 
 def check():
@@ -32,12 +44,7 @@ def check():
         stop_mirroring(p, "east")
         east = admin(p.east)
         east.create_partitions([NewPartitions("audit", 2)])["audit"].result(30)
-        producer = Producer({"bootstrap.servers": p.east, "transactional.id": "settler", **QUIET})
-        producer.init_transactions(60)
-        producer.begin_transaction()
-        producer.produce("pay", "settlement")
-        producer.commit_transaction(30)
-        del producer
+        transact(p.east, "settler", ["pay"], ["settlement"])
         fail_over(p, "east")
         come_back(p, "east")
         expect("a grown topic", "west", 1, None)
@@ -47,7 +54,14 @@ def check():
 
         settle(p, "east")
         stop_mirroring(p, "west")
-        write(p.west, "audit", named("a", 10, 110))
+        west = admin(p.west)
+        west.create_topics([NewTopic("fresh", 1, 1)])["fresh"].result(30)
+        write(p.west, "fresh", named("f", 0, 10))
+        delete_records(p.west, "fresh")
+        transact(p.west, "teller", ["audit", "pay"], ["transfer"])
+        transact(p.west, "settler", ["pay"], ["unharmed"])
+        until(lambda: "transfer" in values(p.west, "audit"), "the commit's marker")
+        write(p.west, "audit", named("a", 12, 110))
         time.sleep(1)  # The next record begins a segment.
         write(p.west, "audit", ["last"])
         delete_records(p.west, "audit", 110)
@@ -56,7 +70,10 @@ def check():
         p.act("stop", "west")
         p.command("failover", p.east)
         come_back(p, "west")
-        expect("deleted records", "east", 1, "had deleted")
+        expect("deleted records", "east", 3, "had deleted or compacted records that never crossed (in 2 partitions")
+        done = replay(p, "west", "east", "--topic", "pay", "--transactions", "committed")
+        if done != (1, {"replayed": 1, "not_whole": 1}):
+            wrong.append(f"half of a transaction: the replay gives {done}")
 
         settle(p, "west")
         p.act("backup", "east")

@@ -16,6 +16,7 @@ import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** On an old writer: quarantines and truncates the suffixes of topics that the new one has deleted, so cannot align with. */
@@ -49,10 +51,18 @@ public final class DeletedSuffixes {
         dropping.values().removeIf(CompletableFuture::isDone);
         Set<PartitionId> done = new HashSet<>();
         List<Suffix> foreseen = new ArrayList<>();
-        for (Leader leader : Leader.of(broker, link)) {
-            if (!call.partitions().contains(leader.id())) {
-                continue;
+        List<Leader> leaders = Leader.of(broker, link).stream()
+                .filter(leader -> call.partitions().contains(leader.id()))
+                .toList();
+        if (!call.dryRun()) {
+            Map<UnifiedLog, Long> cuts = new HashMap<>();
+            for (Leader leader : leaders) {
+                Position cut = call.cuts().get(leader.id());
+                cuts.put(leader.log(), cut == null ? 0 : cut.offset());
             }
+            OldWriters.noteExpired(broker, link, cuts);
+        }
+        for (Leader leader : leaders) {
             Suffix suffix = suffix(link, leader, call.cuts().get(leader.id()));
             if (suffix.suffixStart() >= suffix.suffixEnd()) {
                 if (call.dryRun() || leader.followersReach(0)) {

@@ -18,7 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** At a rejoin, records in the history where the old writer's log no longer shows all that it wrote beyond the cut. */
-final class OldWriters {
+public final class OldWriters {
     private final Broker broker;
 
     OldWriters(Broker broker) {
@@ -34,7 +34,9 @@ final class OldWriters {
         boolean restored = broker.service(Restores.class).isOldWriterRestored(link, writers);
         List<Plan> lacking = plans.stream()
                 .filter(plan -> plan.copy().shadow == null && Plan.isRejoin(link))
-                .filter(plan -> isShort(link, plan) || (restored && isOwn(link, plan)) || hasExpired(link, plan))
+                .filter(plan -> isShort(link, plan)
+                        || (restored && isOwn(link, plan.copy().leader.log()))
+                        || hasExpired(link, plan.copy().leader.log(), cut(link, plan)))
                 .toList();
         if (lacking.isEmpty()) {
             return Set.of();
@@ -51,15 +53,28 @@ final class OldWriters {
                                         ? leader.range(
                                                 plan.own().end(),
                                                 Math.max(plan.own().end(), cut(link, plan)))
-                                        : leader.range(
-                                                cut(link, plan),
-                                                plan.own().start() > cut(link, plan)
-                                                        ? plan.own().start()
-                                                        : plan.own().end()));
+                                        : expired(leader.log(), cut(link, plan)));
             }
         }
         ranges.forEach((kind, gone) -> Futures.await(Losses.record(broker, link, kind, gone, List.of())));
         return lacking.stream().filter(plan -> isShort(link, plan)).collect(Collectors.toSet());
+    }
+
+    /** Blocks. The same for logs that have no source to be compared with, each with its cut. */
+    public static void noteExpired(Broker broker, Link link, Map<UnifiedLog, Long> cuts) {
+        List<Suffix> gone = cuts.entrySet().stream()
+                .filter(log -> hasExpired(link, log.getKey(), log.getValue()))
+                .map(log -> expired(log.getKey(), log.getValue()))
+                .toList();
+        if (!gone.isEmpty()) {
+            Futures.await(Losses.record(broker, link, Losses.Kind.EXPIRED, gone, List.of()));
+        }
+    }
+
+    private static Suffix expired(UnifiedLog log, long cut) {
+        TopicPartition name = log.topicPartition();
+        long start = log.logStartOffset();
+        return new Suffix(name.topic(), name.partition(), cut, start > cut ? start : log.logEndOffset());
     }
 
     private static long cut(Link link, Plan plan) {
@@ -71,15 +86,13 @@ final class OldWriters {
     }
 
     /** Whether it deleted or compacted its own records beyond the cut.  */
-    private static boolean hasExpired(Link link, Plan plan) {
-        UnifiedLog log = plan.copy().leader.log();
-        long cut = cut(link, plan);
-        return isOwn(link, plan) && (plan.own().start() > cut || (log.config().compact && Logs.hasHoleFrom(log, cut)));
+    private static boolean hasExpired(Link link, UnifiedLog log, long cut) {
+        return isOwn(link, log) && (log.logStartOffset() > cut || (log.config().compact && Logs.hasHoleFrom(log, cut)));
     }
 
     /** A copy that has followed has the writer's epochs. */
-    private static boolean isOwn(Link link, Plan plan) {
-        return EpochBands.bandOf(Logs.end(plan.copy().leader.log()).leaderEpoch()) < link.generation();
+    private static boolean isOwn(Link link, UnifiedLog log) {
+        return EpochBands.bandOf(Logs.end(log).leaderEpoch()) < link.generation();
     }
 
     /** Tests whether this rejoin has already truncated or emptied a log, or made its topic again. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.link.LinkSpec;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,8 +18,6 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 final class LastCommits {
     /** Only what was not yet on disk can be lost, so the end of the log is enough. */
     private static final int RECORDS = 200_000;
-
-    private static final int PARTITIONS_A_PRODUCER = 1000;
 
     private LastCommits() {}
 
@@ -39,16 +38,16 @@ final class LastCommits {
 
     /** The older transaction protocol gives its commits no number by which a marker could be matched. */
     private static void note(TransactionMetadata entry, LinkSpec link, Map<Long, Map<String, Integer>> commits) {
-        if (entry.state() != TransactionState.PREPARE_COMMIT
-                || !entry.clientTransactionVersion().supportsEpochBump()) {
+        if (entry.state() != TransactionState.PREPARE_COMMIT) {
             return;
         }
+        int epoch = entry.clientTransactionVersion().supportsEpochBump() ? entry.producerEpoch() : -1;
         Map<String, Integer> last =
                 commits.computeIfAbsent(entry.producerId(), first -> new LinkedHashMap<>(16, 1, true));
         entry.topicPartitions().stream()
                 .filter(partition -> link.coversTopic(partition.topic()))
-                .forEach(partition -> last.put(partition.toString(), (int) entry.producerEpoch()));
-        while (last.size() > PARTITIONS_A_PRODUCER) {
+                .forEach(partition -> last.merge(partition.toString(), epoch, Math::max));
+        while (last.size() > Producer.MOST_PARTITIONS) {
             last.remove(last.keySet().iterator().next());
         }
     }

@@ -7,6 +7,7 @@ import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.mirror.DeletedSuffixes;
+import io.twinlog.agent.mirror.OldWriters;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Loop;
@@ -152,6 +153,14 @@ final class Orphans {
         saves.entrySet()
                 .removeIf(save -> !save.getKey().link().equals(call.link())
                         || save.getValue().isCompletedExceptionally());
+        if (!call.dryRun()) {
+            OldWriters.noteExpired(
+                    broker,
+                    link,
+                    call.partitions().stream()
+                            .flatMap(id -> leader(link, id).stream())
+                            .collect(Collectors.toMap(Partition::localLogOrException, never -> 0L)));
+        }
         Map<PartitionId, CompletableFuture<List<Suffix>>> led = new HashMap<>();
         for (PartitionId id : call.partitions()) {
             leader(link, id)

@@ -91,8 +91,12 @@ final class Fates {
         Set<TopicPartition> partitions = ranges.stream().map(Held::target).collect(Collectors.toSet());
         Judged judged = new Judged(open(ranges.stream().map(this::latest)), logs.extents(partitions));
         Map<TopicPartition, Long> starts = new HashMap<>();
-        for (RangeReplay range : judged.ranges()) {
-            range.readFrom(judged.log(range).isOf(range.saved) ? firstOffset(range.saved) : 0);
+        for (int i = 0; i < ranges.size(); i++) {
+            RangeReplay range = judged.ranges().get(i);
+            range.readFrom(
+                    judged.log(range).isOf(range.saved)
+                            ? firstOffset(ranges.get(i).holder(), range.saved)
+                            : 0);
             starts.merge(RangeReplay.target(range.saved), range.from(), Math::min);
         }
         var byPartition =
@@ -126,9 +130,9 @@ final class Fates {
     }
 
     /** The cut, unless the writer's log was shorter than that when a replay began. */
-    private static long firstOffset(Saved saved) {
+    private static long firstOffset(Holdings holder, Saved saved) {
         Long lowest = saved.replay() == null ? null : saved.replay().lowestFrom();
-        return Math.min(saved.range().suffixStart(), Objects.requireNonNullElse(lowest, Long.MAX_VALUE));
+        return Math.min(holder.cutOf(saved), Objects.requireNonNullElse(lowest, Long.MAX_VALUE));
     }
 
     private void believeNotes(Held own, RangeReplay range, WriterLogs.Extent log) {

@@ -141,11 +141,25 @@ final class Holdings {
         return !partitionsOf("unsynced", name, generation).isEmpty();
     }
 
+    /** Where this old writer had deleted or compacted records that never crossed. */
+    Set<TopicPartition> expiredIn(String name, int generation) {
+        return partitionsOf("expired", name, generation);
+    }
+
+    /** Where a range would begin had nothing been deleted from it. */
+    long cutOf(Saved saved) {
+        return rangesOf("expired", saved.link(), saved.generation())
+                .filter(gone -> gone.topic().equals(saved.range().topic())
+                        && gone.partition() == saved.range().partition())
+                .mapToLong(Suffix::suffixStart)
+                .reduce(saved.range().suffixStart(), Math::min);
+    }
+
     /** Why records may be gone that no quarantine holds. */
     List<String> beyondQuarantine(String name, int generation) {
         List<String> reasons = new ArrayList<>();
         BiConsumer<String, String> add = (kind, what) -> {
-            Set<String> partitions = partitionsOf(kind, name, generation);
+            Set<TopicPartition> partitions = partitionsOf(kind, name, generation);
             if (!partitions.isEmpty()) {
                 reasons.add(("the old writer %s (in %s, such as %s), so records may be gone that neither cluster"
                                 + " can list; only their producers know them")
@@ -157,16 +171,24 @@ final class Holdings {
         };
         add.accept("unsynced", "lost the end of its logs, or may have, as in a power failure or a restore");
         add.accept("expired", "had deleted or compacted records that never crossed");
+        if (!notedProducers(name, generation).allMatch(Quarantined.Producers::seesPowerFailures)) {
+            reasons.add("the old writer rejoined while it had a node of release 0.3.0, which does not note what a"
+                    + " deletion or a power failure had taken");
+        }
         return reasons;
     }
 
-    private Set<String> partitionsOf(String kind, String name, int generation) {
+    private Set<TopicPartition> partitionsOf(String kind, String name, int generation) {
+        return rangesOf(kind, name, generation)
+                .map(range -> new TopicPartition(range.topic(), range.partition()))
+                .collect(Collectors.toCollection(() -> new TreeSet<>(Comparator.comparing(TopicPartition::toString))));
+    }
+
+    private Stream<Suffix> rangesOf(String kind, String name, int generation) {
         return events().stream()
                 .filter(event ->
                         event.kind().equals(kind) && event.link().equals(name) && event.generation() == generation)
-                .flatMap(event -> event.ranges().stream())
-                .map(range -> range.topic() + "-" + range.partition())
-                .collect(Collectors.toCollection(TreeSet::new));
+                .flatMap(event -> event.ranges().stream());
     }
 
     /** What a rejoin noted of a producer, also under the ID that it had before. */

@@ -124,8 +124,12 @@ final class LostTransactions {
                 .toList();
     }
 
-    /** Why the quarantine may not hold all of a transaction. Every range of its generation must have been read. */
-    Optional<String> flaw(Unit unit, Holdings holder) {
+    /**
+     * Why the quarantine may not hold all of a transaction. Every range of its generation must have been read.
+     *
+     * @param deletedFrom the partitions in which the old writer had deleted records that never crossed
+     */
+    Optional<String> flaw(Unit unit, Holdings holder, Set<String> deletedFrom) {
         long producer = unit.key.producerId();
         if (unit.ranges.stream().anyMatch(saved -> saved.transactions() == null)) {
             return Optional.of("only an old writer's rejoin saves all the parts of a transaction, since release 0.3.0");
@@ -145,7 +149,8 @@ final class LostTransactions {
                         : lostTail(
                                 unit,
                                 holder.producer(unit.key.link(), unit.key.generation(), producer),
-                                holder.lostTails(unit.key.link(), unit.key.generation())));
+                                holder.lostTails(unit.key.link(), unit.key.generation()),
+                                deletedFrom));
     }
 
     /** Whether records without a marker and records with one may be of the same transaction. */
@@ -165,21 +170,34 @@ final class LostTransactions {
     }
 
     /** A log that has a later marker of the producer has all that the producer wrote before. */
-    private Optional<String> lostTail(Unit unit, Quarantined.@Nullable Producer known, boolean logsLostTails) {
+    Optional<String> lostTail(
+            Unit unit, Quarantined.@Nullable Producer known, boolean logsLostTails, Set<String> deletedFrom) {
         int epoch = unit.key.producerEpoch();
         if (!unit.ownEpoch && logsLostTails) {
             return Optional.of(
                     "the old writer may have lost the end of some logs, and transaction version 1 does not show what was there");
         }
-        if (unit.ownEpoch && (known == null || (known.id() == unit.key.producerId() && known.epoch() <= epoch))) {
+        Map<String, Integer> written =
+                known == null || known.id() != unit.key.producerId() ? Map.of() : known.lastCommits();
+        if (!unit.ownEpoch) {
+            boolean listed = !written.isEmpty() && written.size() < Quarantined.Producer.MOST_PARTITIONS;
+            return deletedFrom.stream()
+                    .filter(partition -> !listed || written.containsKey(partition))
+                    .findFirst()
+                    .map(partition -> "the old writer had deleted records of " + partition + ", which may be its own");
+        }
+        if (known == null || (known.id() == unit.key.producerId() && known.epoch() <= epoch)) {
             return Optional.of("the old writer's coordinator had lost the list of its partitions");
         }
         Map<String, Integer> seen = lastMarkers.getOrDefault(unit.key.producerId(), Map.of());
-        return (known == null || known.id() != unit.key.producerId() ? Map.<String, Integer>of() : known.lastCommits())
-                .entrySet().stream()
-                        .filter(due -> due.getValue() > epoch && seen.getOrDefault(due.getKey(), -1) <= epoch)
-                        .map(due ->
-                                "the old writer had lost the end of " + due.getKey() + ", to which its producer wrote")
-                        .findFirst();
+        return written.entrySet().stream()
+                .filter(due -> due.getValue() > epoch
+                        && (seen.getOrDefault(due.getKey(), -1) <= epoch || deletedFrom.contains(due.getKey())))
+                .map(Map.Entry::getKey)
+                .map(partition -> logsLostTails && !deletedFrom.contains(partition)
+                        ? "the old writer had lost the end of " + partition + ", to which its producer wrote"
+                        : "the quarantine lacks some of what its producer wrote to " + partition
+                                + ", as after a deletion")
+                .findFirst();
     }
 }

@@ -259,6 +259,17 @@ final class RangeReplay {
         lost(record).fate = Fate.REPLAYED;
     }
 
+    void noteReplayed(Set<Name> names) {
+        byOffset.values().stream().filter(lost -> names.contains(lost.name)).forEach(lost -> lost.fate = Fate.REPLAYED);
+    }
+
+    List<Name> replayed() {
+        return byOffset.values().stream()
+                .filter(lost -> lost.fate == Fate.REPLAYED)
+                .map(lost -> lost.name)
+                .toList();
+    }
+
     /** The range with what is now known to be replayed. */
     Saved noted(WriterLogs.Extent log, boolean unfinished) {
         List<Long> done = Replay.runs(byOffset.entrySet().stream()

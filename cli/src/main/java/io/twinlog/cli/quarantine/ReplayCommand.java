@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -216,7 +217,7 @@ final class ReplayCommand extends ClusterCommand {
                             && (producerId == null || producerId.equals(record.producerId())),
                     new Progress(output, ranges.size()));
             if (withTransactions()) {
-                replayer.replayTransactions(whole(holder, ranges, survey, replayer.tally));
+                replayer.replayTransactions(whole(holder, ranges, survey, target.logs(), replayer.tally));
             }
             replayer.finish();
             return replayer.tally;
@@ -226,7 +227,9 @@ final class ReplayCommand extends ClusterCommand {
     }
 
     /** The chosen transactions, less those that cannot be written whole. */
-    private List<Unit> whole(Holdings holder, List<Saved> ranges, LostTransactions survey, ReplayTally tally) {
+    private List<Unit> whole(
+            Holdings holder, List<Saved> ranges, LostTransactions survey, WriterLogs logs, ReplayTally tally) {
+        Map<Loss, Set<String>> deletions = new HashMap<>();
         Set<String> chosen = ranges.stream().map(Saved::id).collect(Collectors.toSet());
         List<Unit> whole = new ArrayList<>();
         for (Unit unit : survey.with(outcomes())) {
@@ -237,7 +240,10 @@ final class ReplayCommand extends ClusterCommand {
                     || (!transactionalIds.isEmpty() && !transactionalIds.contains(name))) {
                 continue;
             }
-            survey.flaw(unit, holder)
+            Set<String> deletedFrom = deletions.computeIfAbsent(
+                    new Loss(unit.key.link(), unit.key.generation()),
+                    loss -> logs.thatMayDelete(holder.expiredIn(loss.link(), loss.generation())));
+            survey.flaw(unit, holder, deletedFrom)
                     .or(() -> unit.ranges.stream()
                             .filter(saved -> !chosen.contains(saved.id()))
                             .map(saved -> "it also wrote to " + RangeReplay.target(saved) + ", which is not chosen")

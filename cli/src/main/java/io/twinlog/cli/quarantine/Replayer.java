@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ final class Replayer {
     private boolean waited;
     private final UUID run = UUID.randomUUID();
     private final Map<Loss, List<Saved>> written = new HashMap<>();
+    private final Map<TopicPartition, Integer> rangesByPartition = new HashMap<>();
+
+    /** What a dry run would have put in the log by now, and another range may hold too. */
+    private final Set<Name> foreseen = new HashSet<>();
 
     /**
      * @param producer null in a dry run
@@ -86,8 +91,19 @@ final class Replayer {
         }
     }
 
-    /** As many at a time as fit in memory. */
+    /** One loss after another: a later one may hold copies of an earlier one's records, which the log must show first. */
     void replayTransactions(List<Unit> units) {
+        units.stream()
+                .collect(Collectors.groupingBy(
+                        unit -> new Loss(unit.key.link(), unit.key.generation()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values()
+                .forEach(this::replayLoss);
+    }
+
+    /** As many at a time as fit in memory. */
+    private void replayLoss(List<Unit> units) {
         List<Unit> some = new ArrayList<>();
         long bytes = 0;
         for (Unit unit : units) {
@@ -103,10 +119,10 @@ final class Replayer {
     }
 
     private void replayTogether(List<Unit> units) {
-        Map<Key, List<ReplayRound.Item>> groups = new LinkedHashMap<>();
+        Map<Key, Map<Name, ReplayRound.Item>> groups = new LinkedHashMap<>();
         Map<String, Saved> ranges = new TreeMap<>();
         for (Unit unit : units) {
-            groups.put(unit.key, new ArrayList<>());
+            groups.put(unit.key, new LinkedHashMap<>());
             unit.ranges.forEach(saved -> ranges.put(saved.id(), saved));
         }
         Set<Long> producers = units.stream().map(unit -> unit.key.producerId()).collect(Collectors.toSet());
@@ -116,10 +132,11 @@ final class Replayer {
             judged.forEach(range -> range.reader.forEach(record -> {
                 var group = wanted.test(record) ? groups.get(Key.of(range.saved, record)) : null;
                 if (group != null) {
-                    group.add(new ReplayRound.Item(range, record));
+                    // Two leaders of a partition may each have saved it.
+                    group.putIfAbsent(range.name(record), new ReplayRound.Item(range, record));
                 }
             }));
-            groups.values().forEach(round::offer);
+            groups.values().forEach(group -> round.offer(List.copyOf(group.values())));
         });
     }
 
@@ -130,6 +147,7 @@ final class Replayer {
         }
         Fates.Judged first = fates.judge(ranges);
         Fates.Judged judged = awaitRetries(first.ranges(), wanted) ? fates.judge(ranges) : first;
+        judged.ranges().forEach(range -> range.noteReplayed(foreseen));
         Set<RangeReplay> begun = new HashSet<>();
         ReplayRound round = new ReplayRound(target, newerValues(judged, wanted), tally, touched -> {
             List<RangeReplay> fresh = touched.stream().filter(begun::add).toList();
@@ -144,7 +162,18 @@ final class Replayer {
                     .forEach(begun::add);
             note(List.copyOf(begun), range -> range.noted(judged.log(range), false));
             begun.forEach(range -> fates.remember(new Held(holder, range.noted(judged.log(range), false))));
+        } else {
+            judged.ranges().stream()
+                    .filter(range -> sharesPartition(range.saved))
+                    .forEach(range -> foreseen.addAll(range.replayed()));
         }
+    }
+
+    private boolean sharesPartition(Saved saved) {
+        if (rangesByPartition.isEmpty()) {
+            holder.ranges().forEach(one -> rangesByPartition.merge(RangeReplay.target(one), 1, Integer::sum));
+        }
+        return rangesByPartition.getOrDefault(RangeReplay.target(saved), 0) > 1;
     }
 
     /** A retry that arrived after its record's copy would be stored beside it. Returns whether it waited. */

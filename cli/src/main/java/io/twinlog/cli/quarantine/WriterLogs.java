@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -58,7 +59,7 @@ final class WriterLogs implements AutoCloseable {
     }
 
     /** @param remembersMs for how long a compacted topic surely shows that a key was written or deleted */
-    record Topic(int maxBytes, boolean compacted, long remembersMs) {
+    record Topic(int maxBytes, boolean compacted, boolean deletes, long remembersMs) {
         static Topic of(Config config) {
             String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
             long tombstonesMs = Long.parseLong(
@@ -70,6 +71,7 @@ final class WriterLogs implements AutoCloseable {
                     Integer.parseInt(
                             config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG).value()),
                     policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+                    policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
                     expires ? Math.min(tombstonesMs, recordsMs) : tombstonesMs);
         }
     }
@@ -87,6 +89,15 @@ final class WriterLogs implements AutoCloseable {
                     .iterator()
                     .next());
         });
+    }
+
+    /** Leaves out those that lose records only to a later value of their key. */
+    Set<String> thatMayDelete(Set<TopicPartition> partitions) {
+        return extents(partitions).entrySet().stream()
+                .filter(log ->
+                        !log.getValue().exists() || topic(log.getKey().topic()).deletes())
+                .map(log -> log.getKey().toString())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     String clusterId() {

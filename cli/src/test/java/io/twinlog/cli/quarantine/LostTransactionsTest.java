@@ -3,6 +3,7 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.call.Quarantined.Transactions;
 import io.twinlog.core.report.Suffix;
@@ -73,6 +74,45 @@ class LostTransactionsTest {
                 .hasSize(2)
                 .allMatch(unit -> survey.tear(unit, false).isPresent())
                 .noneMatch(unit -> survey.tear(unit, true).isPresent());
+    }
+
+    @Test
+    void aMissingPartIsBlamedOnALostEndOnlyIfALogHadLostOne() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 1)));
+        var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
+        var noted = new Producer("teller", PRODUCER, -1, 1, 0, false, Map.of("a-0", 1, "b-0", 1));
+
+        assertThat(survey.lostTail(unit, noted, true, Set.of()).orElseThrow()).contains("lost the end of b-0");
+        assertThat(List.of(
+                        survey.lostTail(unit, noted, false, Set.of()),
+                        survey.lostTail(unit, noted, true, Set.of("b-0"))))
+                .allMatch(reason -> reason.orElseThrow().endsWith("b-0, as after a deletion"));
+    }
+
+    @Test
+    void aLaterMarkerProvesNothingWhereRecordsWereDeleted() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 1), data(12, 1), commit(13, 2)));
+        survey.read(range("b", 100, data(12, 1), commit(13, 2)));
+        var first = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
+        var noted = new Producer("teller", PRODUCER, -1, 2, 1, false, Map.of("a-0", 2, "b-0", 2));
+
+        assertThat(survey.lostTail(first, noted, false, Set.of("c-0"))).isEmpty();
+        assertThat(survey.lostTail(first, noted, false, Set.of("b-0"))).isPresent();
+    }
+
+    @Test
+    void aDeletionStopsTheOlderProtocolsTransactionsUnlessTheirPartitionsAreKnownToBeOthers() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 0)));
+        var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
+        var noted = new Producer("teller", PRODUCER, -1, 0, -1, true, Map.of("a-0", -1, "b-0", -1));
+
+        assertThat(survey.lostTail(unit, noted, false, Set.of("c-0"))).isEmpty();
+        assertThat(survey.lostTail(unit, noted, false, Set.of("b-0"))).isPresent();
+        assertThat(survey.lostTail(unit, null, false, Set.of("c-0"))).isPresent();
+        assertThat(survey.lostTail(unit, null, false, Set.of())).isEmpty();
     }
 
     private static List<Map<String, Long>> committed(RangeReader... ranges) {

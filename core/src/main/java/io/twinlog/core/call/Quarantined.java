@@ -199,7 +199,8 @@ public interface Quarantined {
      * @param committedEpoch the producer epoch of its last transaction's records if that committed, or else -1
      * @param committedUnnumbered whether its last transaction committed in version 1. Records without a marker may then
      *     be that one's, or an earlier one's whose marker a power failure took, so no epoch is given.
-     * @param lastCommits by topic-partition, the epoch of the last commit marker due there, in transaction version 2
+     * @param lastCommits by topic-partition, the epoch of the last commit marker due there. In transaction version 1
+     *     it is -1, and before release 0.3.1 absent.
      */
     record Producer(
             String transactionalId,
@@ -208,7 +209,10 @@ public interface Quarantined {
             int epoch,
             int committedEpoch,
             boolean committedUnnumbered,
-            Map<String, Integer> lastCommits) {}
+            Map<String, Integer> lastCommits) {
+        /** In {@code lastCommits}, which keeps the latest. */
+        public static final int MOST_PARTITIONS = 1000;
+    }
 
     /** The producers whose lost transactions are no longer whole, since a range was purged. */
     record Purged(String link, int generation, Set<Long> producers) {}
