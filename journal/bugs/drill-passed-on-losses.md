@@ -30,11 +30,15 @@ Left out: writes with `acks=1`, and a failover after a replay, which `cases/repl
 | Fixed | 7102 | **Failed** `no-fatal-error` twice, and no rule on records. See below |
 | Fixed | 7103 | Passed |
 | Fixed, after the changes below | 7105 | Passed |
+| Fixed, at a load of up to 250 | 8201 | **Failed** `open-transaction-goes-on` twice, and no rule on records. See below |
 
 No run showed 0.3.0's [overtaking batches](overtaking-batches.md).
 
 Of 7102's errors, one was librdkafka's log line for a commit in doubt, which the drill had already excused. The other was "No current assignment" (K85) in a member
 that does not pause, at its dismissal. It came from `poll` or from the drill's `seek` after a truncation; the record does not say which. The `seek` is now allowed that, and errors name their calls.
+
+In 8201 switchovers paused writes for up to 13 s, and two librdkafka producers aborted their own transactions, 10 and 14 s after they had begun to send their offsets. The drill gives that call 10 s, and
+librdkafka's source makes its timeout an error that requires an abort. That cause is inferred, since the drill does not record the error. The limit was left as it is, and so `DrillIT` has no librdkafka load: a busy build machine could fail it.
 
 An earlier, smaller run at a load of 500 fell behind its rate, and showed two mistakes in the new rules. A `latest` group begins between its first metadata and its first
 record, not at that record. librdkafka may hand out a partition's first record a minute after its dismissal, behind other partitions' backlog.

@@ -18,6 +18,8 @@ The replay refused those producers' other transactions because the old writer "h
 
 `lost` is incomplete if the old writer had a node of 0.3.0 at its rejoin. The replay speaks of a lost end only if the history has one.
 
+A topic that the old writer deleted whole is not counted if none of its records had crossed. Nor are the lost records of one that a new writer on 0.3.0 [has deleted](suffix-of-a-deleted-topic.md).
+
 ## Test
 
 `LostTransactionsTest` has the reasons. `system-tests/by-hand/upgrade.py` requires that reason of `lost`, and no other, for exactly those rejoins; it needs the previous release, so the suite does not run it.
