@@ -5,8 +5,20 @@ failover also loses a value of the same keys, and the newer must win in either o
 A third failover leaves transactions and their copies in one quarantine, and one replay must write only one of them.
 """
 
-from books import address, come_back, create, fail_over, lost, messages, replay, send, settle, stop_mirroring, values
-from books import transact
+from books import (
+    address,
+    come_back,
+    create,
+    fail_over,
+    lost,
+    messages,
+    replay,
+    send,
+    settle,
+    stop_mirroring,
+    transact,
+    values,
+)
 from lib import main, named, need, pair, write
 
 COMPACT = {"cleanup.policy": "compact"}
