@@ -1,7 +1,7 @@
 # `committed()` throws a fatal error after a failover
 
 IDs: cli-8
-State: open
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -17,10 +17,14 @@ The tester believes that stock Kafka answers an expelled member so too. That was
 
 ## Fix
 
-None has been tried yet. The tester's idea: answer with a retriable error until the member has joined again.
+After a failover, an OffsetFetch in the name of an unknown member is answered as anyone's is. Its commits are still refused until it has joined again.
+A retriable error was not tried: the member cannot join again before `onPartitionsLost` has run, on the thread that waits in `committed()`.
 
 ## Test
 
-`cases/groups/before_the_next_heartbeat.py`, expected to fail, as a race. Its member calls `committed()` after a refused commit, with no transaction, and heartbeats every 40 s to widen the race.
+`cases/groups/before_the_next_heartbeat.py`. Its member calls `committed()` with no transaction, and heartbeats every 40 s to widen the race.
 The case also shows [a seek in the same interval](seek-after-dismissal.md), and its failure names each by itself.
-Where the heartbeat came first, both members went on in order.
+
+## Cost
+
+None.

@@ -1,7 +1,7 @@
 # The successor of a kept member starts at the cut, or at the end
 
 IDs: cli-5
-State: open
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -18,12 +18,20 @@ This is what is left of K2.
 
 ## Cause
 
-Read, not confirmed by a change. A group without an offset keeps its members at a failover, so its noted start becomes `KEPT`. `Starts.owed` gives whoever asks under such a note the cut, not the noted start, and nothing after five minutes. `Notes.isNeededStart` drops the note then too.
+A group without an offset keeps its members at a failover, so its noted start becomes `KEPT`. Whoever asked under such a note got the cut, not the noted start, and nothing after five minutes.
 
 ## Fix
 
-None has been tried yet. The tester's idea: the notes of a kept member that is never heard from should become `OWED`.
+A promotion awaits each member that holds a start (`CarriedMembers`). If it goes before it has been heard, its start is owed like a dismissed member's, for `offsets.retention.minutes`.
+A kept member counts as heard only from five minutes on, so that it has time to commit again. Until then whoever takes its partition is led to its start.
+The same mistake dropped the start of a group that had emptied while its first commit still waited. A failover now owes every start whose members it does not keep.
+
+Left over: a kept member that lost its only commit, reads on for five minutes without another, and is then restarted. It cannot be told from one that never commits, whose successor must start at the end.
 
 ## Test
 
-`cases/groups/kept_members_successor.py`, expected to fail. It stages the start at once. The late start takes seven minutes, and has no test.
+`cases/groups/kept_members_successor.py`. It stages the start at once. The late start takes seven minutes, and is run by hand with `WAIT=340`.
+
+## Cost
+
+A group that never commits reads its whole run again if a member dies with the region, or if it rebalances within five minutes of the failover. So does one that had stopped in the 15 s before.

@@ -1,7 +1,7 @@
 # A dismissed member that seeks reads out of order until its next heartbeat
 
 IDs: cli-9
-State: open
+State: fixed for a refused commit; open for a seek that has another cause
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -18,10 +18,13 @@ Read in the client's log. A seek drops the leader epoch, so nothing finds the tr
 
 ## Fix
 
-None has been tried yet, and the tester named none.
+A dismissed Java member of the consumer protocol hears of that from its heartbeat first. Until then its commits get a retriable error, so `commitSync` fails only once the member has stopped fetching (`Returns.awaitsHeartbeat`).
 
 ## Test
 
-`cases/groups/before_the_next_heartbeat.py`, expected to fail, as a race. A plain Java member seeks as Spring does, and heartbeats every 40 s to widen the race. The new log is longer than its position, so it needs no reset.
+`cases/groups/before_the_next_heartbeat.py`. A plain Java member seeks as Spring does, and heartbeats every 40 s to widen the race. The new log is longer than its position, so it needs no reset.
 The case also shows [an error in the same interval](committed-throws-after-dismissal.md), and its failure names each by itself.
-Where the heartbeat came first, both members went on in order.
+
+## Cost
+
+That `commitSync` waits for up to one heartbeat interval, and `commitAsync` fails as retriable meanwhile.

@@ -1,7 +1,7 @@
 # A switchover that was taken back expelled live members
 
 IDs: cli-4
-State: open, for librdkafka only
+State: fixed
 Found by: a model testing clients
 
 ## How it showed
@@ -14,9 +14,16 @@ After the handover they wait at the other cluster, and the old writer's timers r
 
 ## Fix
 
-A coordinator that has handed over renews its members' sessions until it has dismissed them, or serves them again.
-That cannot stop librdkafka, which comes back as a newcomer. Leading it back to its start, as after a failover, was not tried: only a failover keeps the starts of a group that has emptied.
+A coordinator that has handed over renews its members' sessions until it has dismissed them, or serves them again. Before the handover it answers a classic heartbeat, which changes nothing.
+
+After the handover nothing stops librdkafka, which comes back as a newcomer. So every promotion awaits the classic members that hold a partition without an offset, by [the rule for kept members](kept-members-successor.md).
+The newcomer is led back to the start of the one that was never heard.
 
 ## Test
 
-`cases/groups/members_at_a_take_back.py` checks Java, and is expected to fail for librdkafka.
+`cases/groups/members_at_a_take_back.py`.
+
+## Cost
+
+Such a member reads again from its last commit, or from where it began. So does the successor of a classic member that stops during a switchover, where it had no offset.
+A promotion writes one note for each such member and partition.

@@ -1,6 +1,7 @@
-"""Two Java members are busy with a record that a failover loses, and their commits are refused before a heartbeat has told
-them of their dismissal. One seeks back to its record, and must read the new log in order. The other asks for its committed
-offsets after a newcomer has formed its group again, and must get no fatal error. A long heartbeat interval widens the race."""
+"""Two Java members are busy with a record that a failover loses, and go on before a heartbeat has told them of their
+dismissal. One commits, seeks back to its record when that fails, and must read the new log in order. The other asks for
+its committed offsets after a newcomer has formed its group again, and must get no fatal error.
+A long heartbeat interval widens the race."""
 
 from lib import Java, main, named, need, pair, say, until, write
 from polling import Polling, stored
@@ -14,8 +15,6 @@ SETTINGS = (
     "group.consumer.assignment.interval.ms=0",
     "group.consumer.assignor.offload.enable=false",
 )
-OUT_OF_ORDER = r"after its seek it read new[1-9]\d* first"
-FATAL = r"committed\(\) threw UnknownMemberIdException"
 
 
 def starting(prefix, member):
@@ -54,4 +53,4 @@ def check():
         return "both went on in order"
 
 
-main(check, known=f"^({OUT_OF_ORDER}|{FATAL}|{OUT_OF_ORDER}; {FATAL})$", race=True)
+main(check)

@@ -1,5 +1,9 @@
 """A `latest` group begins on a healthy link, and 100 records cross. Its member handles ten, and its first commit is lost.
-It dies with its region. Its successor must begin no later than the eleventh record. CONTROL=1 lets the commit cross."""
+It dies with its region. Its successor must begin no later than the eleventh record. CONTROL=1 lets the commit cross.
+WAIT=340 starts the successor that many seconds later."""
+
+import os
+import time
 
 from confluent_kafka import TopicPartition
 
@@ -42,6 +46,7 @@ def check():
         p.fail_over()
 
         write(p.west, "t", named("new", 0, 20))
+        time.sleep(int(os.environ.get("WAIT", 0)))
         readers = {protocol: successor(p, protocol) for protocol in PROTOCOLS}
         until(lambda: all(map(values, readers.values())), "the successors' first records", 180)
         first = {protocol: values(reader)[0] for protocol, reader in readers.items()}
@@ -49,4 +54,4 @@ def check():
         return f"the successors began at {first}"
 
 
-main(check, known="successors began past unread records: .*'new0'")
+main(check)

@@ -12,8 +12,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
  * Prints and commits each record of t, with group.protocol=consumer. At the value "busy" it waits for a line on its input.
- * After a refused commit, the group "seeks" goes back to that record, as Spring Kafka's default error handler does. Any
- * other goes back to its committed offsets, as an exactly-once loop does after an abort.
+ * The group "asks" then goes back to its committed offsets, as an exactly-once loop does after an abort. After a refused
+ * commit any goes back to that record, as Spring Kafka's default error handler does.
  *
  * <p>Arguments: servers, group.
  */
@@ -45,21 +45,25 @@ public class Retrier {
                     System.exit(0);
                 }
                 try {
-                    consumer.commitSync(Map.of(partition, new OffsetAndMetadata(record.offset() + 1)));
-                } catch (CommitFailedException refused) {
-                    try {
-                        if (args[1].equals("seeks")) {
-                            consumer.seek(partition, record.offset());
-                        } else {
-                            consumer.committed(consumer.assignment()).forEach(consumer::seek);
-                        }
-                    } catch (IllegalStateException lostThePartition) {
-                        // It has heard of its dismissal, and will start from the committed offset.
-                    } catch (KafkaException e) {
-                        System.out.println("threw " + e.getClass().getSimpleName());
+                    if (record.value().equals("busy") && args[1].equals("asks")) {
+                        consumer.committed(consumer.assignment()).forEach(consumer::seek);
+                    } else {
+                        commitOrSeekBack(consumer, partition, record.offset());
                     }
+                } catch (IllegalStateException lostThePartition) {
+                    // It has heard of its dismissal, and will start from the committed offset.
+                } catch (KafkaException e) {
+                    System.out.println("threw " + e.getClass().getSimpleName());
                 }
             }
+        }
+    }
+
+    private static void commitOrSeekBack(KafkaConsumer<?, ?> consumer, TopicPartition partition, long offset) {
+        try {
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(offset + 1)));
+        } catch (CommitFailedException refused) {
+            consumer.seek(partition, offset);
         }
     }
 }

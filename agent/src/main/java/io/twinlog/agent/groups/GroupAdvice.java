@@ -49,8 +49,9 @@ final class GroupAdvice {
     static final class Fetch {
         @Advice.OnMethodEnter
         static void enter(
-                @Advice.This GroupCoordinatorShard shard, @Advice.Argument(0) OffsetFetchRequestGroup request) {
-            GroupHooks.beforeFetch(shard, request.groupId());
+                @Advice.This GroupCoordinatorShard shard,
+                @Advice.Argument(value = 0, readOnly = false) OffsetFetchRequestGroup request) {
+            request = GroupHooks.beforeFetch(shard, request);
         }
 
         @Advice.OnMethodExit

@@ -20,6 +20,8 @@ import org.apache.kafka.common.errors.InvalidGroupIdException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -39,12 +41,14 @@ import org.jspecify.annotations.Nullable;
 final class GroupGate {
     private final Broker broker;
     private final Returns returns;
+    private final CarriedMembers carried;
     private final StaleCommits staleCommits;
     private final DismissedThreads dismissedThreads = new DismissedThreads();
 
     GroupGate(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         returns = new Returns(coordinators);
+        carried = new CarriedMembers(returns);
         staleCommits = new StaleCommits(broker, returns);
         broker.requests().after(ApiKeys.SYNC_GROUP, this::synced);
     }
@@ -61,6 +65,22 @@ final class GroupGate {
             answer.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
         }
         return response;
+    }
+
+    /** It changes nothing, so a fenced writer answers it. After errors, librdkafka would end its own session. */
+    void classicHeartbeat(GroupCoordinatorShard coordinator, String name, String memberId) {
+        Shard shard = shard(coordinator, name);
+        if (shard != null && shard.access() != GroupAccess.FROZEN) {
+            classicMember(coordinator, name, memberId, false);
+            carried.heardFrom(shard, name, memberId, false);
+        }
+    }
+
+    void classicLeave(GroupCoordinatorShard coordinator, LeaveGroupRequestData request) {
+        Shard shard = servingMembers(coordinator, request.groupId(), "");
+        if (shard != null) {
+            request.members().forEach(member -> carried.heardFrom(shard, request.groupId(), member.memberId(), true));
+        }
     }
 
     void classicMember(GroupCoordinatorShard coordinator, String name, String memberId, boolean joins) {
@@ -95,6 +115,7 @@ final class GroupGate {
         if (shard == null) {
             return;
         }
+        carried.heardFrom(shard, name, memberId, memberEpoch < 0);
         if (memberEpoch == 0) {
             Regrouping.joining(shard, name);
             return;
@@ -140,8 +161,14 @@ final class GroupGate {
         }
     }
 
-    void beforeFetch(GroupCoordinatorShard coordinator, String group) {
-        served(coordinator, group);
+    /** A dismissed member asks as anyone may. Kafka would refuse it with an error that Java takes as fatal. */
+    OffsetFetchRequestGroup beforeFetch(GroupCoordinatorShard coordinator, OffsetFetchRequestGroup asked) {
+        Shard shard = served(coordinator, asked.groupId());
+        boolean dismissed = shard != null
+                && asked.memberId() != null
+                && !Memberships.knows(shard.group(asked.groupId()), asked.memberId())
+                && shard.failover() != null;
+        return dismissed ? asked.duplicate().setMemberId(null).setMemberEpoch(-1) : asked;
     }
 
     void afterFetch(GroupCoordinatorShard coordinator, OffsetFetchResponseGroup answer) {
@@ -163,6 +190,9 @@ final class GroupGate {
         if (request.byMember()) {
             dismissedThreads.committing(shard, request.group(), request.memberId());
             returns.heardFrom(shard, request.group(), request.memberId(), false);
+        }
+        if (Returns.awaitsHeartbeat(shard, (RequestContext) client, request)) {
+            throw flipping(shard);
         }
         if (request.byMember() && shard.group(request.group()) == null) {
             throw notCarriedOver();

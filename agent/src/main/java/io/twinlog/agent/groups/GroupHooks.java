@@ -10,6 +10,7 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
@@ -35,13 +36,13 @@ public final class GroupHooks {
         } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
             gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch() == 0);
         } else if (request instanceof HeartbeatRequestData heartbeat) {
-            gate().classicMember(shard, heartbeat.groupId(), heartbeat.memberId(), false);
+            gate().classicHeartbeat(shard, heartbeat.groupId(), heartbeat.memberId());
         } else if (request instanceof JoinGroupRequestData join) {
             gate().classicMember(shard, join.groupId(), join.memberId(), true);
         } else if (request instanceof SyncGroupRequestData sync) {
             gate().classicMember(shard, sync.groupId(), sync.memberId(), false);
         } else {
-            gate().classicMember(shard, ((LeaveGroupRequestData) request).groupId(), "", false);
+            gate().classicLeave(shard, (LeaveGroupRequestData) request);
         }
     }
 
@@ -65,8 +66,8 @@ public final class GroupHooks {
         return admission.applyTo(result);
     }
 
-    public static void beforeFetch(GroupCoordinatorShard shard, String group) {
-        gate().beforeFetch(shard, group);
+    public static OffsetFetchRequestGroup beforeFetch(GroupCoordinatorShard shard, OffsetFetchRequestGroup asked) {
+        return gate().beforeFetch(shard, asked);
     }
 
     public static void afterFetch(GroupCoordinatorShard shard, OffsetFetchResponseGroup answer) {

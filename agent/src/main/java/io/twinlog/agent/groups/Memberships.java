@@ -3,8 +3,10 @@ package io.twinlog.agent.groups;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -56,6 +58,35 @@ final class Memberships {
             }
         }
         return new WriterGroup.Members(assigned, anyStatic);
+    }
+
+    /** The ID of the member that has each partition. */
+    static Map<Slot, String> holders(@Nullable Group group, TopicsImage topics) {
+        Map<Slot, String> holders = new HashMap<>();
+        if (group instanceof ClassicGroup classic && classic.usesConsumerGroupProtocol()) {
+            for (var member : classic.allMembers()) {
+                Set<Slot> assigned = new HashSet<>();
+                addClassic(member.assignment(), assigned);
+                assigned.forEach(slot -> holders.put(slot, member.memberId()));
+            }
+        } else if (group instanceof ConsumerGroup modern) {
+            modern.members()
+                    .forEach((id, member) -> member.assignedPartitions().forEach((topicId, partitions) -> {
+                        TopicImage topic = topics.getTopic(topicId);
+                        if (topic != null) {
+                            partitions.keySet().forEach(index -> holders.put(new Slot(topic.name(), index), id));
+                        }
+                    }));
+        }
+        return holders;
+    }
+
+    static boolean isClassic(@Nullable Group group, String memberId) {
+        if (group instanceof ConsumerGroup modern) {
+            var member = modern.members().get(memberId);
+            return member != null && member.useClassicProtocol();
+        }
+        return group instanceof ClassicGroup;
     }
 
     static boolean hasMembers(List<CoordinatorRecord> membership) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +37,33 @@ final class Notes {
         return shard.offset(holder, note.stored());
     }
 
-    /** Null also if it was noted for an earlier topic of that name. */
+    /** Null also if it was noted for an earlier topic of that name. It is owed if its holder went while it was awaited. */
     @Nullable
     Start start(String group, Slot slot) {
         Commit stored = get(Note.start(group, slot));
-        return stored == null || shard.partition(slot, stored.topicId()) == null ? null : Start.of(stored);
+        if (stored == null || shard.partition(slot, stored.topicId()) == null) {
+            return null;
+        }
+        Start start = Start.of(stored);
+        Commit awaited = start.state() == Start.State.OWED ? null : get(Note.awaited(group, start.holder()));
+        return awaited == null || Memberships.hasHolder(shard.group(group), start.holder())
+                ? start
+                : start.become(Start.State.OWED, awaited.timestampMs());
+    }
+
+    /** Marks the chosen starts of a group as owed. */
+    void owe(String group, Predicate<Start> chosen, List<CoordinatorRecord> records) {
+        for (Note note : all()) {
+            Start start =
+                    note.kind() == Note.Kind.START && note.group().equals(group) ? start(group, note.subject()) : null;
+            if (start != null && chosen.test(start)) {
+                put(
+                        note,
+                        start.become(Start.State.OWED, System.currentTimeMillis())
+                                .toCommit(),
+                        records);
+            }
+        }
     }
 
     boolean isYoungerThan(Note note, long millis) {
@@ -127,10 +150,10 @@ final class Notes {
     }
 
     private static Start failedOver(Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
-        if (group == null || !Memberships.hasMembers(group.kept().membership())) {
-            return start;
-        }
-        return start.become(group.keepsMembers() ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
+        boolean kept = group != null
+                && group.keepsMembers()
+                && Memberships.hasMembers(group.kept().membership());
+        return start.become(kept ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
     }
 
     /** @param retentionMs how long a dismissed member's place is kept, as its offset would be */
@@ -145,6 +168,7 @@ final class Notes {
         return switch (note.kind()) {
             case START -> isNeededStart(note, group, retentionMs);
             case REJOINED -> isRejoinNoted();
+            case AWAITED -> isYoungerThan(note, retentionMs);
             case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case GUEST, BEHIND, OUTLIVED -> group != null;
@@ -158,11 +182,9 @@ final class Notes {
         }
         return (group != null && !group.isEmpty())
                 || switch (start.state()) {
-                    case HELD ->
-                        shard.recentFailover() != null
-                                && start.generation() < shard.link().generation();
+                    case HELD -> false;
                     case KEPT, RESUMED -> isYoungerThan(note, Returns.WINDOW_MS);
-                    case OWED -> isYoungerThan(note, retentionMs);
+                    case OWED -> System.currentTimeMillis() - start.sinceMs() < retentionMs;
                 };
     }
 }

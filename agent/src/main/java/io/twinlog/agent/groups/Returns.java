@@ -8,7 +8,9 @@ import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.EpochBands;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Returns {
     static final long WINDOW_MS = GroupMark.Failover.RECENT.toMillis();
+
+    /** A classic member's is longer. */
+    private static final Pattern MODERN_ID = Pattern.compile("[\\w-]{22}");
 
     private static final Logger LOG = LoggerFactory.getLogger(Returns.class);
 
@@ -85,6 +90,24 @@ final class Returns {
         return !(takesPartitionsInBackground(client) && request.byMember() && hasNewEpoch(request, failover));
     }
 
+    /**
+     * Under the consumer protocol, Java learns of its dismissal only from a heartbeat. If a commit failed before that, its
+     * application would seek back to an offset of the old log, and read the new one from there.
+     */
+    static boolean awaitsHeartbeat(Shard shard, RequestContext client, CommitRequest request) {
+        return request.byMember()
+                && !request.transactional()
+                && shard.recentFailover() != null
+                && shard.takesNotes()
+                && !Memberships.knows(shard.group(request.group()), request.memberId())
+                && MODERN_ID.matcher(request.memberId()).matches()
+                && SequenceGaps.isJava(client)
+                // That would repeat it without its ID, as a stranger's. A stream thread leaves when it is refused.
+                && !client.clientInformation.softwareVersion().startsWith("3.")
+                && !Objects.requireNonNullElse(client.clientId(), "").contains("-StreamThread-")
+                && shard.notes().get(Note.dismissed(request.group(), request.memberId())) == null;
+    }
+
     /** A Java member whose poll is overdue leaves by itself, so it is never heard here. It still commits, under its ID. */
     static boolean leftUnheard(Shard shard, RequestContext client, CommitRequest request) {
         GroupMark.Failover failover = shard.failover();
@@ -119,19 +142,7 @@ final class Returns {
     /** A group that the failover kept turns out to commit. Its members go back to where they began, like any others. */
     void dismissKept(Shard shard, String name) {
         next(shard, name, (later, records) -> {
-            Notes notes = later.notes();
-            for (Note note : notes.all()) {
-                Start start = note.kind() == Note.Kind.START && note.group().equals(name)
-                        ? notes.start(name, note.subject())
-                        : null;
-                if (start != null && start.state() == Start.State.KEPT) {
-                    notes.put(
-                            note,
-                            start.become(Start.State.OWED, System.currentTimeMillis())
-                                    .toCommit(),
-                            records);
-                }
-            }
+            later.notes().owe(name, start -> start.state() == Start.State.KEPT, records);
             if (!records.isEmpty()) {
                 LOG.info(
                         "Dismissing the members of group {}, whose first commit counts work from before a failover",
@@ -141,8 +152,8 @@ final class Returns {
         });
     }
 
-    /** The present operation is about to be refused, and so writes nothing. This one follows it. */
-    private void next(Shard shard, String group, BiConsumer<Shard, List<CoordinatorRecord>> operation) {
+    /** The present operation is Kafka's, or is about to be refused. This one follows it. */
+    void next(Shard shard, String group, BiConsumer<Shard, List<CoordinatorRecord>> operation) {
         Coordinator coordinator = coordinators.of(shard.link(), group);
         if (coordinator != null) {
             coordinator.submit((later, records) -> {

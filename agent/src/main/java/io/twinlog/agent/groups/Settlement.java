@@ -95,6 +95,7 @@ final class Settlement {
             if (!shard.knowsNotes()) {
                 shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
             }
+            CarriedMembers.await(shard, cuts.generation(), records);
             records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));
             shard.sessions().start();
             return Done.DONE;

@@ -277,6 +277,10 @@ final class Shard {
         return new Sessions(shard);
     }
 
+    Map<Slot, String> holders(String group) {
+        return Memberships.holders(group(group), view.image().topics());
+    }
+
     WriterGroup.Members members(WriterGroup<CoordinatorRecord> group) {
         return Memberships.read(group.membership(), view.image().topics());
     }

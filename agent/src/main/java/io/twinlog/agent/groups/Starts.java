@@ -46,7 +46,7 @@ import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the answer that tells a member "no offset". Ordinarily that is to note its {@link Start}. After a failover it is
+ * Holds the answer that tells a member "no offset". Ordinarily that is to note its {@link Start}. After a flip it may be
  * to tell the partition's replicas, so that {@code auto.offset.reset=latest} leads back there and skips nothing.
  */
 final class Starts {
@@ -197,7 +197,7 @@ final class Starts {
             Start owed = owed(shard, note, known, returning, partition.topic());
             if (owed != null) {
                 needs.owed().add(new Debt(partition, new OwedResets.Place(owed.generation(), owed.offset())));
-                if (known == null || known.state() == Start.State.HELD || known.state() == Start.State.OWED) {
+                if (known == null || known.state() == Start.State.OWED) {
                     shard.notes()
                             .put(
                                     note,
@@ -224,18 +224,16 @@ final class Starts {
     private static @Nullable Start owed(
             Shard shard, Note note, @Nullable Start known, boolean returning, UUID topicId) {
         GroupMark.Failover failover = shard.failover();
-        if (failover == null) {
-            return null;
-        }
-        long now = System.currentTimeMillis();
-        Start atCut = Start.unknown(failover.generation(), topicId, now);
         if (known == null) {
-            return returning ? atCut : null;
+            return returning && failover != null
+                    ? Start.unknown(failover.generation(), topicId, System.currentTimeMillis())
+                    : null;
         }
         return switch (known.state()) {
-            case HELD -> failover.isRecent(now) && known.generation() < failover.generation() ? known : null;
-            // It may have read for weeks and never commit, so where it began says nothing of where it stood.
-            case KEPT -> failover.isRecent(now) ? atCut : null;
+            case HELD -> null;
+            // It may have lost its first commit, or never commit. Once it has read on for a while, that is taken for
+            // granted.
+            case KEPT -> shard.recentFailover() != null ? known : null;
             case OWED -> known;
             case RESUMED -> shard.notes().isYoungerThan(note, Returns.WINDOW_MS) ? known : null;
         };

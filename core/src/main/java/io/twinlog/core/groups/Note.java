@@ -22,6 +22,8 @@ public record Note(Kind kind, String group, Slot subject) {
         RETURNED,
         /** That member has yet to take its position from this cluster. */
         DISMISSED,
+        /** A flip carried that holder of starts over, and it has yet to show that it still has its positions. */
+        AWAITED,
         /** It is the other cluster's own group, and nobody has committed in it here. */
         GUEST,
         /** A failover may have kept results of its transactions, and lost their offsets. */
@@ -46,6 +48,11 @@ public record Note(Kind kind, String group, Slot subject) {
     public static Note dismissed(String group, String memberId) {
         UUID digest = UUID.nameUUIDFromBytes(memberId.getBytes(StandardCharsets.UTF_8));
         return new Note(Kind.DISMISSED, group, new Slot(digest.toString(), 0));
+    }
+
+    /** @param holder as in a {@link Start} */
+    public static Note awaited(String group, int holder) {
+        return new Note(Kind.AWAITED, group, new Slot(Integer.toString(holder), 0));
     }
 
     /** Null if that offset of the mark's group is something else. */

@@ -20,7 +20,7 @@ public record Start(long offset, int generation, State state, int holder, UUID t
         HELD,
         /** A failover kept the member, and may have lost what it had made of its records. */
         KEPT,
-        /** The member was dismissed, and nobody has taken its place yet. */
+        /** The member was dismissed or did not come through a flip, and nobody has taken its place yet. */
         OWED,
         /** Somebody has. The group may rebalance a few more times before it commits. */
         RESUMED
@@ -48,6 +48,10 @@ public record Start(long offset, int generation, State state, int holder, UUID t
 
     public Start become(State next, long nowMs) {
         return new Start(offset, generation, next, holder, topicId, nowMs);
+    }
+
+    public Start heldBy(int member) {
+        return new Start(offset, generation, state, member, topicId, sinceMs);
     }
 
     public Start resumedBy(int member, long nowMs) {
