@@ -24,13 +24,16 @@ The first version kept a note for as long as the group had members. A restarted 
 
 Answering with the log's start passed the scripts in a trial, but hands a `latest` group days of old records.
 
-Left over: a group whose note had not crossed, while later records had, gets the cut and skips what it had yet to read below it. The standby keeps no earlier position of a partition, and producers choose the timestamps.
-No test shows that: the sandbox cannot delay the offsets log alone while the standby stays promotable.
+A group whose note had not crossed, while later records had, at first got the cut and skipped what it had yet to read below it. Now each broker of the standby samples its copies' ends twice a second, and keeps
+the sample from the last moment before which everything has crossed (`LostStarts`). Such a group began after that, and is led there. Timestamps were not used, since producers choose them.
+
+Left over: the samples are in memory. A leader that has restarted since that moment gives its earliest, or else the cut.
 
 ## Test
 
-`cases/groups/members_without_offsets.py`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
+`cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
 
 ## Cost
 
 A member's first "no offset" waits for a call to each leader and one write. For a moment after a failover, a client with a returning member's principal and client ID is told too low an end. A static member that never commits reads all of its own run again.
+A member whose start is lost also gets the records of up to a second before the loss window.

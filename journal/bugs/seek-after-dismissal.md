@@ -20,10 +20,14 @@ Read in the client's log. A seek drops the leader epoch, so nothing finds the tr
 
 A dismissed Java member of the consumer protocol hears of that from its heartbeat first. Until then its commits get a retriable error, so `commitSync` fails only once the member has stopped fetching (`Returns.awaitsHeartbeat`).
 
+Left over, with no fix tried: a seek in that interval after a listener's own failure, a failed `commitAsync` or an aborted transaction. The coordinator is not asked first, and a fetch names no group.
+The promotion could name the dismissed members' client IDs to the leaders, which would withhold their fetches until each has been heard.
+
 ## Test
 
 `cases/groups/before_the_next_heartbeat.py`. A plain Java member seeks as Spring does, and heartbeats every 40 s to widen the race. The new log is longer than its position, so it needs no reset.
 The case also shows [an error in the same interval](committed-throws-after-dismissal.md), and its failure names each by itself.
+It is expected to fail, as a race, only for a third member that seeks without a commit.
 
 ## Cost
 

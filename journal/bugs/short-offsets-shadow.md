@@ -20,7 +20,7 @@ A tail that the writer itself dropped does not count, by the rule that the link'
 
 The first version spared a group whose surviving offsets were plain commits. But a switchover or a reset leaves a pipeline so, and 40 of 40 results were made twice (brk-2, found by a model testing the fix).
 
-Left over: a group whose every record was in the lost tail is not known, and starts anew. Stopping it would stop every new pipeline of that coordinator.
+A group whose every record was in the lost tail looks like a new one. So for `offsets.retention.minutes`, that coordinator treats any group without an offset in the same way.
 
 ## Test
 
@@ -28,4 +28,4 @@ Left over: a group whose every record was in the lost tail is not known, and sta
 
 ## Cost
 
-A pipeline that had lost nothing is stopped too, if it shares the shadow's partition. So it is if that partition's high watermark is over 10 s late at the failover. `check` also names plain groups there, until their next commit.
+A pipeline that had lost nothing, or is new, is stopped too, if it shares the shadow's partition. So it is if that partition's high watermark is over 10 s late at the failover. `check` also names plain groups there, until their next commit.

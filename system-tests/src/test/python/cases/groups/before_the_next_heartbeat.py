@@ -1,7 +1,7 @@
-"""Two Java members are busy with a record that a failover loses, and go on before a heartbeat has told them of their
-dismissal. One commits, seeks back to its record when that fails, and must read the new log in order. The other asks for
+"""Three Java members are busy with a record that a failover loses, and go on before a heartbeat has told them of their
+dismissal. One commits, seeks back to its record when that fails, and must read the new log in order. Another asks for
 its committed offsets after a newcomer has formed its group again, and must get no fatal error.
-A long heartbeat interval widens the race."""
+The third seeks back without a commit, which is an open bug. A long heartbeat interval widens the race."""
 
 from lib import Java, main, named, need, pair, say, until, write
 from polling import Polling, stored
@@ -25,12 +25,12 @@ def check():
     with pair("--combined", *(word for setting in SETTINGS for word in ("--set", setting))) as p:
         p.topics(t=1, other=1)
         write(p.east, "t", named("old", 0, 5))
-        members = {group: Java(p, group, "Retrier", p.clients, group) for group in ("seeks", "asks")}
+        members = {group: Java(p, group, "Retrier", p.clients, group) for group in ("seeks", "asks", "retries")}
         until(lambda: all(stored(p.west, group, "t") == 5 for group in members), "the commits on the standby", 180)
         p.settle()
         p.lag()
         write(p.east, "t", [*named("lost", 0, 5), "busy"])
-        until(lambda: all("busy" in each.lines for each in members.values()), "both are busy", 120)
+        until(lambda: all("busy" in each.lines for each in members.values()), "all are busy", 120)
         p.fail_over()
         say("failed over")
 
@@ -41,8 +41,8 @@ def check():
         for each in members.values():
             each.tell("go")
         say("go")
-        seeks, asks = members.values()
-        until(lambda: starting("new", seeks), "the member that seeks reads on", 120)
+        seeks, asks, retries = members.values()
+        until(lambda: starting("new", seeks) and starting("new", retries), "the members that seek read on", 120)
         until(lambda: starting("new", asks) or starting("threw", asks), "the member that asks has its answer", 120)
         say(seeks.lines, asks.lines)
 
@@ -50,7 +50,9 @@ def check():
         wrong = [f"after its seek it read {first} first"] * (first != "new0")
         wrong += [f"committed() {line}" for line in starting("threw", asks)[:1]]
         need(not wrong, "; ".join(wrong))
-        return "both went on in order"
+        first = starting("new", retries)[0]
+        need(first == "new0", f"after a seek without a commit it read {first} first")
+        return "all went on in order"
 
 
-main(check)
+main(check, known=r"^after a seek without a commit it read new[1-9]\d* first$", race=True)

@@ -1,7 +1,7 @@
 """Two exactly-once pipelines have handled their inputs, and the recovery point covers them. The standby then loses the
 tail of its offsets shadow, as at a loss of power, and the writer dies. The coordinator of "a" still has the last offset, and
 that of "b" has lost it too. Each input must keep its one result, so "b" is stopped until its offset is set. So is
-"c", of which only a plain commit is left, as after a switchover."""
+"c", of which only a plain commit is left, as after a switchover, and "d", of which nothing is left."""
 
 import glob
 import os
@@ -49,13 +49,14 @@ def segment(p, topic, group):
 
 def check():
     with pair("--combined") as p:
-        p.topics(**{"in": 1, "a": 1, "b": 1, "c": 1})
+        p.topics(**{"in": 1, "a": 1, "b": 1, "c": 1, "d": 1})
         write(p.east, "in", named("v", 0, INPUTS))
         p.settle()
         commit(p.east, "c", "in", 0)
         until(lambda: stored(p.west, "c", "in") == 0, "the plain commit crosses")
-        left = {file: os.path.getsize(file) for file in (segment(p, topic, "c") for topic in (SHADOW, OFFSETS))}
-        for group in "abc":
+        files = [segment(p, topic, group) for topic in (SHADOW, OFFSETS) for group in "cd"]
+        left = {file: os.path.getsize(file) for file in files}
+        for group in "abcd":
             run_pipeline(p.east, group, range(INPUTS))
             until(lambda: stored(p.west, group, "in") == INPUTS == len(read(p.west, group)), "the standby has it all")
         p.act("kill", "west")
@@ -68,14 +69,14 @@ def check():
         until(lambda: attempt("failover", "--bootstrap-server", p.west).returncode == 0, "the failover", 120)
 
         need(stored(p.west, "a", "in") == INPUTS, "a short shadow took back an offset that the coordinator had")
-        for group in "bc":
-            error = run_pipeline(p.west, group, range(stored(p.west, group, "in"), INPUTS))
+        for group in "bcd":
+            error = run_pipeline(p.west, group, range(max(0, stored(p.west, group, "in")), INPUTS))
             need(error == KafkaError.POLICY_VIOLATION, f"{group} handled inputs again that have results: {error}")
-        until(lambda: held(p), "status names the groups")
+        until(lambda: any("b, c, d" in problem["text"] for problem in held(p)), "status names the groups")
 
         west = admin(p.west)
         write(p.west, "in", named("v", INPUTS, INPUTS + 1))
-        for group in "abc":
+        for group in "abcd":
             place = ConsumerGroupTopicPartitions(group, [TopicPartition("in", 0, INPUTS)])
             west.alter_consumer_group_offsets([place])[group].result(30)
             error = run_pipeline(p.west, group, range(stored(p.west, group, "in"), INPUTS + 1))

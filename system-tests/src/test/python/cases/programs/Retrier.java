@@ -14,6 +14,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
  * Prints and commits each record of t, with group.protocol=consumer. At the value "busy" it waits for a line on its input.
  * The group "asks" then goes back to its committed offsets, as an exactly-once loop does after an abort. After a refused
  * commit any goes back to that record, as Spring Kafka's default error handler does.
+ * The group "retries" does that at once, as after a listener's failure.
  *
  * <p>Arguments: servers, group.
  */
@@ -47,6 +48,8 @@ public class Retrier {
                 try {
                     if (record.value().equals("busy") && args[1].equals("asks")) {
                         consumer.committed(consumer.assignment()).forEach(consumer::seek);
+                    } else if (record.value().equals("busy") && args[1].equals("retries")) {
+                        consumer.seek(partition, record.offset());
                     } else {
                         commitOrSeekBack(consumer, partition, record.offset());
                     }

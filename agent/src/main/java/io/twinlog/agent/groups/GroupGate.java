@@ -207,7 +207,7 @@ final class GroupGate {
             return;
         }
         requireWriter(shard, admission);
-        HeldPipelines.judge(shard, request, admission);
+        HeldPipelines.judge(shard, request, admission, returns);
         claim(shard, client, request.group(), admission);
         if (shard.cuts() != null) {
             staleCommits.judge(shard, (RequestContext) client, request);

@@ -47,6 +47,7 @@ public final class Groups implements Component {
     private static final long SHARE_WAIT_MILLIS = 1000;
     private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
     private static final Duration RESET_PAUSE = Duration.ofSeconds(1);
+    private static final Duration SAMPLE_PAUSE = Duration.ofMillis(500);
     private static final Duration RENEWAL_PAUSE = Duration.ofSeconds(1);
     private static final Duration HELD_PAUSE = Duration.ofSeconds(1);
     private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
@@ -55,6 +56,7 @@ public final class Groups implements Component {
     private final Broker broker;
     private final GroupGate gate;
     private final ShareGroups shareGroups;
+    private final LostStarts lostStarts;
     private final Resets resets;
     private final EarlyMarkers earlyMarkers;
     private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
@@ -68,7 +70,8 @@ public final class Groups implements Component {
         // Before the gate, which must not see an answer that this turns into an error.
         new Starts(broker, this::coordinatorOf);
         gate = new GroupGate(broker, this::coordinatorOf);
-        resets = new Resets(broker);
+        lostStarts = new LostStarts(broker);
+        resets = new Resets(broker, lostStarts);
         earlyMarkers = new EarlyMarkers(broker);
 
         shareGroups = new ShareGroups(broker, this::coordinatorOf);
@@ -121,6 +124,7 @@ public final class Groups implements Component {
         broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
         broker.threads().repeat("absent-members", RENEWAL_PAUSE, this::keepAbsentMembers);
         broker.threads().repeat("owed-resets", RESET_PAUSE, resets::expire);
+        broker.threads().repeat("lost-starts", SAMPLE_PAUSE, lostStarts::sample);
         broker.threads().repeat("outdated-notes", LEFTOVER_PAUSE, this::sweepNotes);
         broker.threads()
                 .repeat(
@@ -148,6 +152,7 @@ public final class Groups implements Component {
     /** A coordinator that fails is swept the next time. */
     private void sweepNotes() {
         long retentionMs = broker.server().config().groupCoordinatorConfig().offsetsRetentionMs();
+        keepers.values().forEach(Keeper::lookUpHeldPipelines);
         keepers.values()
                 .forEach(keeper -> keeper.coordinator().submitIfNeeded((shard, records) -> {
                     shard.notes()

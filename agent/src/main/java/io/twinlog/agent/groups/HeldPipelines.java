@@ -19,13 +19,19 @@ import org.slf4j.LoggerFactory;
 final class HeldPipelines {
     private static final Logger LOG = LoggerFactory.getLogger(HeldPipelines.class);
 
+    private static final Note LOST_TAIL = Note.on(Note.Kind.LOST_TAIL, "");
+
     private HeldPipelines() {}
 
     /** Any group may be a pipeline: a flip or a reset leaves its offsets as plain commits. */
     static void hold(Shard shard, Set<String> earlier, List<CoordinatorRecord> records) {
+        if (!shard.knowsNotes()) {
+            return;
+        }
+        shard.notes().put(LOST_TAIL, records);
         Set<String> names = new HashSet<>(earlier);
         names.addAll(shard.names());
-        for (String name : shard.knowsNotes() ? names : Set.<String>of()) {
+        for (String name : names) {
             if (!shard.isLocal(name) && !ShareOffsets.isHolder(name) && !shard.isShareGroup(name)) {
                 LOG.warn("Group {} cannot commit in a transaction until its offsets are set", name);
                 shard.notes().put(Note.on(Note.Kind.BEHIND, name), records);
@@ -34,16 +40,29 @@ final class HeldPipelines {
     }
 
     /** A plain commit is the operator's, or shows that the group may read again. */
-    static void judge(Shard shard, CommitRequest request, Admission admission) {
+    static void judge(Shard shard, CommitRequest request, Admission admission, Returns returns) {
+        Note behind = Note.on(Note.Kind.BEHIND, request.group());
         List<CoordinatorRecord> release = new ArrayList<>();
-        shard.notes().delete(Note.on(Note.Kind.BEHIND, request.group()), release);
-        if (request.transactional() && !release.isEmpty()) {
+        shard.notes().delete(behind, release);
+        if (request.transactional() && (!release.isEmpty() || mayBeForgotten(shard, request.group()))) {
+            if (release.isEmpty()) {
+                returns.next(shard, request.group(), (later, records) -> {
+                    if (mayBeForgotten(later, request.group())) {
+                        later.notes().put(behind, records);
+                    }
+                });
+            }
             LOG.info(
                     "Refused group {} a transaction's offsets, since a failover lost its last; set them",
                     request.group());
             throw new PolicyViolationException("A failover lost this group's last offsets; set them.");
         }
         release.forEach(admission::alsoWrite);
+    }
+
+    /** A group that began within the lost tail looks like a new one. */
+    private static boolean mayBeForgotten(Shard shard, String group) {
+        return shard.notes().get(LOST_TAIL) != null && shard.slots(group).isEmpty();
     }
 
     static Set<String> of(Shard shard) {

@@ -168,10 +168,11 @@ final class Notes {
         return switch (note.kind()) {
             case START -> isNeededStart(note, group, retentionMs);
             case REJOINED -> isRejoinNoted();
-            case AWAITED -> isYoungerThan(note, retentionMs);
+            case AWAITED, LOST_TAIL -> isYoungerThan(note, retentionMs);
             case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
-            case GUEST, BEHIND, OUTLIVED -> group != null;
+            case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
+            case GUEST, OUTLIVED -> group != null;
         };
     }
 

@@ -6,6 +6,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.OwedResets;
+import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -43,8 +44,11 @@ final class Resets {
     private final Broker broker;
     private final OwedResets owed = new OwedResets();
 
-    Resets(Broker broker) {
+    private final LostStarts lostStarts;
+
+    Resets(Broker broker, LostStarts lostStarts) {
         this.broker = broker;
+        this.lostStarts = lostStarts;
         broker.calls().serve(FindStableEnds.class, Access.NODE, (call, caller) -> find(call));
         broker.calls().serve(ExpectResets.class, Access.NODE, (call, caller) -> expect(call));
         broker.requests().before(ApiKeys.FETCH, this::fetching);
@@ -133,7 +137,10 @@ final class Resets {
                 answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()).setOffset(-1);
                 return;
             }
-            long stood = Math.max(Math.min(place.offset(), end.offset()), log.logStartOffset());
+            long began = place.offset() == Start.UNKNOWN
+                    ? lostStarts.earliest(link, place.generation(), id)
+                    : place.offset();
+            long stood = Math.max(Math.min(began, end.offset()), log.logStartOffset());
             answer.setOffset(Math.min(answer.offset(), stood));
         }
     }

@@ -12,7 +12,7 @@ import java.util.UUID;
  * @param sinceMs when it came into this state
  */
 public record Start(long offset, int generation, State state, int holder, UUID topicId, long sinceMs) {
-    /** Then the member resumes where the generation ends. */
+    /** Then the leader goes by its {@link EarlierEnds}, or else by where the generation ends. */
     public static final long UNKNOWN = Long.MAX_VALUE;
 
     public enum State {

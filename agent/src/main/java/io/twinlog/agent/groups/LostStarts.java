@@ -1,0 +1,89 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
+import io.twinlog.core.beat.BeatCalls.Source;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.groups.EarlierEnds;
+import io.twinlog.core.groups.Start;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.image.TopicsImage;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds where a member began whose {@link Start} had not crossed, by this broker's {@link EarlierEnds}. Nothing is durable. */
+final class LostStarts {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private record Ends(TopicsImage topics, Map<PartitionId, Long> stable) {}
+
+    private record Followed(int generation, EarlierEnds<Ends> ends) {}
+
+    private final Broker broker;
+    private final Map<UUID, Followed> byLink = new ConcurrentHashMap<>();
+
+    LostStarts(Broker broker) {
+        this.broker = broker;
+    }
+
+    /** For one thread. */
+    void sample() {
+        LinkView view = broker.view();
+        byLink.keySet()
+                .removeIf(id ->
+                        view.links().stream().noneMatch(link -> link.spec().id().equals(id)));
+        for (Link link : view.links()) {
+            if (link.phase() == Phase.FOLLOWING) {
+                Followed followed = byLink.compute(
+                        link.spec().id(),
+                        (id, last) -> last != null && last.generation() == link.generation()
+                                ? last
+                                : new Followed(link.generation(), new EarlierEnds<>()));
+                Long crossedNanos = crossedNanos(link);
+                followed.ends().add(read(view, link), System.nanoTime(), crossedNanos);
+            }
+        }
+    }
+
+    /** {@link Start#UNKNOWN} if this broker had no copy of the partition in that generation, or has restarted since. */
+    long earliest(Link link, int generation, PartitionId partition) {
+        Followed followed = byLink.get(link.spec().id());
+        Ends ends = followed == null || followed.generation() != generation
+                ? null
+                : followed.ends().get();
+        if (ends == null) {
+            return Start.UNKNOWN;
+        }
+        boolean existed = ends.topics().getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
+        return existed ? ends.stable().getOrDefault(partition, Start.UNKNOWN) : 0;
+    }
+
+    private @Nullable Long crossedNanos(Link link) {
+        long askedNanos = System.nanoTime();
+        var call = new RecallKeptUntil(new Source(link.name(), link.spec().id(), link.generation()));
+        Long ageMs = broker.network()
+                .await(new Address.Broker(broker.brokerId()), call, TIMEOUT)
+                .ageMs();
+        return ageMs == null ? null : askedNanos - TimeUnit.MILLISECONDS.toNanos(ageMs);
+    }
+
+    private Ends read(LinkView view, Link link) {
+        Map<PartitionId, Long> stable = new HashMap<>();
+        for (UnifiedLog log : broker.server().logManager().allLogs()) {
+            Link its = view.linkOfTopic(log.topicPartition().topic());
+            if (its != null && its.name().equals(link.name()) && !log.isFuture()) {
+                stable.put(LinkView.id(log), log.lastStableOffset());
+            }
+        }
+        return new Ends(view.image().topics(), stable);
+    }
+}
