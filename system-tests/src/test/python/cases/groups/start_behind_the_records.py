@@ -1,16 +1,18 @@
 """The offsets log has a backlog while two `latest` groups begin, so their starts do not cross. Later records do. After the
-failover each member must get those, and none from long before it began."""
+failover each member must get those, and none from long before it began. Two members with `by_duration`, of which
+one began before the backlog, must go back to no later a record than their first."""
 
 import os
+import time
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 
-from lib import QUIET, main, missing, named, need, pair, patiently, read, until, write
+from lib import QUIET, Java, main, missing, named, need, pair, patiently, read, until, write
 from polling import Polling, finish, stored
 
-# Their names' hashes choose the same coordinator among six.
+# These names' hashes, and that of "s", choose the same coordinator among six.
 GROUPS, FILLER = {"a": "classic", "g": "consumer"}, "m"
-COMMITS = 300
+COMMITS, RUNGS = 300, 1200
 
 
 def fill_the_offsets_log(p):
@@ -38,12 +40,37 @@ def member(p, group):
     return each
 
 
+def write_a_ladder(p):
+    """Its timestamps leave the last hour one by one, in the next ten minutes."""
+    producer = Producer({"bootstrap.servers": p.east, "enable.idempotence": True, **QUIET})
+    first = int(time.time() - 3600) * 1000
+    for rung in range(RUNGS):
+        producer.produce("ladder", str(rung), timestamp=first + 500 * rung)
+    need(producer.flush(60) == 0, "inconclusive: the ladder was not written")
+
+
+def climber(p, group):
+    """It is static, so the failover dismisses it. Returns once it has read to the top."""
+    settings = ("auto.offset.reset=by_duration:PT1H", "enable.auto.commit=false", "group.instance.id=one")
+    java = Java(p, group, "Reader", p.clients, "ladder", f"group.id={group}", *settings)
+    until(lambda: climbs(java), f"{group} reads the ladder", 120)
+    return java
+
+
+def climbs(java):
+    """The first rung of each pass that has reached the top."""
+    rungs = [RUNGS - 1] + [int(line) for line in java.lines if line.isdigit()]
+    return [rung for below, rung in zip(rungs, rungs[1:]) if below == RUNGS - 1][: rungs.count(RUNGS - 1) - 1]
+
+
 def check():
     with pair("--combined") as p:
-        p.topics(t=1, filler=50)
+        p.topics(t=1, filler=50, ladder=1)
         old, kept = named("old", 0, 20), named("kept", 0, 50)
         write(p.east, "t", old)
+        write_a_ladder(p)
         until(lambda: read(p.west, "t") == old, "the old records on the standby")
+        climbers = {"early": climber(p, "early")}
         p.settle()
         p.command("link alter", p.east, "--throttle", "20000")
         p.command("link pause", p.east)
@@ -52,6 +79,7 @@ def check():
         p.command("link resume", p.east)
 
         members = {group: member(p, group) for group in GROUPS}
+        climbers["s"] = climber(p, "s")
         until(lambda: all(each.ended for each in members.values()), "their positions", 120)
         for each in members.values():
             each.hold()
@@ -69,7 +97,10 @@ def check():
         need(not wrong, wrong)
         early = [group for group, seen in again.items() if set(old) & set(seen)]
         need(not early, f"{early} got records from before they began")
-        return "both got all that came after they began"
+        until(lambda: all(len(climbs(java)) > 1 for java in climbers.values()), "the ladder is read again", 120)
+        skipped = {group: rungs for group, java in climbers.items() if (rungs := climbs(java))[1] > rungs[0]}
+        need(not skipped, f"by_duration began at these rungs, before and after: {skipped}")
+        return "each got all that came after it began"
 
 
 main(check)

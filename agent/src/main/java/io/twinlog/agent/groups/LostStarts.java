@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class LostStarts {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    private record Ends(TopicsImage topics, Map<PartitionId, Long> stable) {}
+    private record Ends(long wallMs, TopicsImage topics, Map<PartitionId, Long> stable) {}
 
     private record Followed(int generation, EarlierEnds<Ends> ends) {}
 
@@ -56,15 +56,25 @@ final class LostStarts {
 
     /** {@link Start#UNKNOWN} if this broker had no copy of the partition in that generation, or has restarted since. */
     long earliest(Link link, int generation, PartitionId partition) {
-        Followed followed = byLink.get(link.spec().id());
-        Ends ends = followed == null || followed.generation() != generation
-                ? null
-                : followed.ends().get();
+        Ends ends = ends(link, generation);
         if (ends == null) {
             return Start.UNKNOWN;
         }
         boolean existed = ends.topics().getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
         return existed ? ends.stable().getOrDefault(partition, Start.UNKNOWN) : 0;
+    }
+
+    /** The earliest that such a member can have begun; 0 if that is not known. */
+    long earliestMs(Link link, int generation) {
+        Ends ends = ends(link, generation);
+        return ends == null ? 0 : ends.wallMs();
+    }
+
+    private @Nullable Ends ends(Link link, int generation) {
+        Followed followed = byLink.get(link.spec().id());
+        return followed == null || followed.generation() != generation
+                ? null
+                : followed.ends().get();
     }
 
     private @Nullable Long crossedNanos(Link link) {
@@ -84,6 +94,6 @@ final class LostStarts {
                 stable.put(LinkView.id(log), log.lastStableOffset());
             }
         }
-        return new Ends(view.image().topics(), stable);
+        return new Ends(System.currentTimeMillis(), view.image().topics(), stable);
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.agent.groups;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.OwedResets;
@@ -29,6 +30,9 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** The partition leader's side of {@link Starts}: says where logs end, and answers the {@link OwedResets}. */
 final class Resets {
+    /** The start's time was taken by another broker's clock. */
+    private static final long CLOCK_MARGIN_MS = 1000;
+
     /** To the leader of each partition. The answer leaves out those that it does not lead. */
     record FindStableEnds(List<PartitionId> partitions) implements Call<Ends> {}
 
@@ -52,6 +56,7 @@ final class Resets {
         broker.calls().serve(FindStableEnds.class, Access.NODE, (call, caller) -> find(call));
         broker.calls().serve(ExpectResets.class, Access.NODE, (call, caller) -> expect(call));
         broker.requests().before(ApiKeys.FETCH, this::fetching);
+        broker.requests().before(ApiKeys.LIST_OFFSETS, this::listing);
         broker.requests().after(ApiKeys.LIST_OFFSETS, this::listed);
     }
 
@@ -104,6 +109,33 @@ final class Resets {
             }
         }
         return false;
+    }
+
+    /** Java's {@code by_duration} counts back from now, and must do so from when the member began. */
+    private boolean listing(Request request) {
+        if (owed.isEmpty() || !owed.owes(client(request)) || !SequenceGaps.isJava(request.context())) {
+            return false;
+        }
+        LinkView view = broker.view();
+        for (var topic : request.body(ListOffsetsRequest.class).topics()) {
+            Link link = view.linkOfTopic(topic.name());
+            TopicImage named = view.image().topics().getTopic(topic.name());
+            for (var asked : topic.partitions()) {
+                if (link != null && named != null && asked.timestamp() > 0) {
+                    PartitionId id = new PartitionId(LinkView.id(named.id()), asked.partitionIndex());
+                    long sinceMs = owed.asked(client(request), request.context().connectionId, id, nowMs()).stream()
+                            .mapToLong(place -> msSince(link, place))
+                            .reduce(0, Math::max);
+                    asked.setTimestamp(Math.max(0, asked.timestamp() - sinceMs));
+                }
+            }
+        }
+        return false;
+    }
+
+    private long msSince(Link link, OwedResets.Place place) {
+        long notedMs = place.notedMs() > 0 ? place.notedMs() : lostStarts.earliestMs(link, place.generation());
+        return notedMs > 0 ? System.currentTimeMillis() - notedMs + CLOCK_MARGIN_MS : 0;
     }
 
     private AbstractResponse listed(Request request, AbstractResponse response) {

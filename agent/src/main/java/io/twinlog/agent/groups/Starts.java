@@ -196,7 +196,9 @@ final class Starts {
             Start known = shard.notes().start(group, slot);
             Start owed = owed(shard, note, known, returning, partition.topic());
             if (owed != null) {
-                needs.owed().add(new Debt(partition, new OwedResets.Place(owed.generation(), owed.offset())));
+                needs.owed()
+                        .add(new Debt(
+                                partition, new OwedResets.Place(owed.generation(), owed.offset(), owed.notedMs())));
                 if (known == null || known.state() == Start.State.OWED) {
                     shard.notes()
                             .put(

@@ -29,8 +29,8 @@ public final class OwedResets {
 
     public record Client(String principal, String clientId) {}
 
-    /** An offset, or the end of that generation's records if it comes first. */
-    public record Place(int generation, long offset) {}
+    /** An offset, or the end of that generation's records if it comes first. The time is as in a {@link Start}. */
+    public record Place(int generation, long offset, long notedMs) {}
 
     private record Incurred(Client client, PartitionId partition, String assignment) {}
 

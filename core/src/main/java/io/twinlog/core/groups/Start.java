@@ -10,8 +10,9 @@ import java.util.UUID;
  * @param offset counts only as far as that generation's records survive
  * @param holder the hash of the ID of the member that took its position there
  * @param sinceMs when it came into this state
+ * @param notedMs when the member was told, from which {@code by_duration} counted back; 0 if that is not known
  */
-public record Start(long offset, int generation, State state, int holder, UUID topicId, long sinceMs) {
+public record Start(long offset, int generation, State state, int holder, UUID topicId, long sinceMs, long notedMs) {
     /** Then the leader goes by its {@link EarlierEnds}, or else by where the generation ends. */
     public static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -26,35 +27,45 @@ public record Start(long offset, int generation, State state, int holder, UUID t
         RESUMED
     }
 
+    public Start(long offset, int generation, State state, int holder, UUID topicId, long nowMs) {
+        this(offset, generation, state, holder, topicId, nowMs, nowMs);
+    }
+
     /** For a member that began where the new writer did not hear of it. */
     public static Start unknown(int failoverGeneration, UUID topicId, long nowMs) {
-        return new Start(UNKNOWN, failoverGeneration - 1, State.OWED, 0, topicId, nowMs);
+        return new Start(UNKNOWN, failoverGeneration - 1, State.OWED, 0, topicId, nowMs, 0);
     }
 
     public static Start of(Commit commit) {
-        String[] parts = commit.metadata().split(" ", 3);
+        String[] parts = commit.metadata().split(" ", 4);
         return new Start(
                 commit.offset(),
                 Integer.parseInt(parts[0]),
                 State.valueOf(parts[1]),
                 Integer.parseInt(parts[2]),
                 commit.topicId(),
-                commit.timestampMs());
+                commit.timestampMs(),
+                parts.length > 3 ? Long.parseLong(parts[3]) : 0);
     }
 
     public Commit toCommit() {
-        return new Commit(new Position(offset, -1), generation + " " + state + " " + holder, sinceMs, -1, topicId);
+        return new Commit(
+                new Position(offset, -1),
+                generation + " " + state + " " + holder + " " + notedMs,
+                sinceMs,
+                -1,
+                topicId);
     }
 
     public Start become(State next, long nowMs) {
-        return new Start(offset, generation, next, holder, topicId, nowMs);
+        return new Start(offset, generation, next, holder, topicId, nowMs, notedMs);
     }
 
     public Start heldBy(int member) {
-        return new Start(offset, generation, state, member, topicId, sinceMs);
+        return new Start(offset, generation, state, member, topicId, sinceMs, notedMs);
     }
 
     public Start resumedBy(int member, long nowMs) {
-        return new Start(offset, generation, State.RESUMED, member, topicId, nowMs);
+        return new Start(offset, generation, State.RESUMED, member, topicId, nowMs, notedMs);
     }
 }

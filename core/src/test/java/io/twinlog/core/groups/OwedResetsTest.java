@@ -69,6 +69,6 @@ class OwedResetsTest {
     }
 
     private static OwedResets.Place at(long offset) {
-        return new OwedResets.Place(0, offset);
+        return new OwedResets.Place(0, offset, 0);
     }
 }
