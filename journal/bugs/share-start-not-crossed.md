@@ -25,7 +25,7 @@ Without a note, a group that returns from the failover begins no later than the 
 
 Exempting the first start offset from the wait was dropped by reasoning: it can count a second of acknowledgements, whose results an `earliest` group would then lose.
 
-Left over, as for consumer groups: a group whose note had not crossed, while later records had, skips what it had yet to read below the cut. The note is written within a second of the first fetch.
+A group whose note had not crossed is led back [as a consumer group is](members-without-offsets.md), with the same remainder. The note is written within a second of the first fetch.
 If its members were all restarted too, nothing tells it from a new group.
 
 ## Test
@@ -34,4 +34,4 @@ If its members were all restarted too, nothing tells it from a new group.
 
 ## Cost
 
-One more hook. After any flip, a share group's first fetch of a partition that is new to it is repeated once. For five minutes from its return, a topic that it takes up begins at the cut.
+One more hook. After any flip, a share group's first fetch of a partition that is new to it is repeated once. For five minutes from its return, a topic that it takes up begins just before the loss window.

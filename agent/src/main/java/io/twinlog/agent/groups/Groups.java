@@ -98,6 +98,10 @@ public final class Groups implements Component {
         return shareGroups;
     }
 
+    LostStarts lostStarts() {
+        return lostStarts;
+    }
+
     GroupGate gate() {
         return gate;
     }

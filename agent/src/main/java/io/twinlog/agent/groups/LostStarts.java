@@ -6,6 +6,7 @@ import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
 import io.twinlog.core.beat.BeatCalls.Source;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.groups.EarlierEnds;
+import io.twinlog.core.groups.OwedResets;
 import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -54,11 +55,11 @@ final class LostStarts {
         }
     }
 
-    /** {@link Start#UNKNOWN} if this broker had no copy of the partition in that generation, or has restarted since. */
-    long earliest(Link link, int generation, PartitionId partition) {
-        Ends ends = ends(link, generation);
-        if (ends == null) {
-            return Start.UNKNOWN;
+    /** The place's offset, or its bound if it has none. That is {@link Start#UNKNOWN} if this broker had no copy of the partition in that generation, or has restarted since. */
+    long earliest(Link link, OwedResets.Place place, PartitionId partition) {
+        Ends ends = ends(link, place.generation());
+        if (ends == null || place.offset() != Start.UNKNOWN) {
+            return place.offset();
         }
         boolean existed = ends.topics().getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
         return existed ? ends.stable().getOrDefault(partition, Start.UNKNOWN) : 0;

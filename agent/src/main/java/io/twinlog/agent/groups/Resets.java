@@ -7,7 +7,6 @@ import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.OwedResets;
-import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -169,9 +168,7 @@ final class Resets {
                 answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()).setOffset(-1);
                 return;
             }
-            long began = place.offset() == Start.UNKNOWN
-                    ? lostStarts.earliest(link, place.generation(), id)
-                    : place.offset();
+            long began = lostStarts.earliest(link, place, id);
             long stood = Math.max(Math.min(began, end.offset()), log.logStartOffset());
             answer.setOffset(Math.min(answer.offset(), stood));
         }

@@ -98,8 +98,9 @@ final class ShareStarts {
         if (end == null) {
             throw notYet(partition);
         }
+        long began = broker.service(Groups.class).lostStarts().earliest(topics, place, id);
         long stood = Math.max(
-                Math.min(place.offset(), end.offset()),
+                Math.min(began, end.offset()),
                 replica.get().localLogOrException().logStartOffset());
         return owed.exact() ? stood : Math.min(stood, byKafka);
     }
@@ -117,7 +118,7 @@ final class ShareStarts {
         if (held != null) {
             // An earlier leader began, and went before the first acknowledgement was stored.
             boolean owed = isReturning(shard, call.group(), call.slot());
-            return new Owed(owed ? new OwedResets.Place(call.generation(), held.offset()) : null, false);
+            return new Owed(owed ? new OwedResets.Place(call.generation(), held.offset(), 0) : null, false);
         }
         Start start = shard.notes().start(holder, call.slot());
         if (start == null) {
@@ -125,7 +126,9 @@ final class ShareStarts {
         }
         return start == null
                 ? new Owed(null, false)
-                : new Owed(new OwedResets.Place(start.generation(), start.offset()), start.offset() != Start.UNKNOWN);
+                : new Owed(
+                        new OwedResets.Place(start.generation(), start.offset(), start.notedMs()),
+                        start.offset() != Start.UNKNOWN);
     }
 
     private static boolean isReturning(Shard shard, String group, Slot slot) {
