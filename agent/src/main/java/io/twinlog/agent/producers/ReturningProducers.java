@@ -9,6 +9,7 @@ import io.twinlog.core.producers.Interruption;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Renewal;
+import io.twinlog.core.producers.Superseded;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.Standing;
 import java.util.List;
@@ -53,6 +54,7 @@ final class ReturningProducers {
     private final Handover handover;
     private final DoubtfulCommits doubtful;
     private final StoredRenewals stored;
+    private final FormerProducers former;
     /** By transactional ID, until a new instance starts here. An entry tells of its renewal only until it is used. */
     private final Recent<String, Renewal> renewed = new Recent<>(MAX_REMEMBERED);
 
@@ -79,6 +81,7 @@ final class ReturningProducers {
         this.handover = handover;
         doubtful = new DoubtfulCommits(broker);
         stored = new StoredRenewals(broker);
+        former = new FormerProducers(broker);
     }
 
     void register() {
@@ -192,6 +195,16 @@ final class ReturningProducers {
             return standing == Standing.COMMITTED && request.header().apiVersion() >= END_GIVES_IDENTITY
                     ? give(request, entry.id().producerId(), (short) (interruption.liveFrom() + 1))
                     : claimNothing(request, entry);
+        }
+        if (standing == Standing.MUST_ABORT && !entry.id().knows(asked.producerId())) {
+            var holders = former.of(Shard.coordinator(broker).partitionFor(asked.id()));
+            if (!holders.isDone()) {
+                holders.whenComplete((read, failure) -> fail(request, Errors.CONCURRENT_TRANSACTIONS));
+                return true;
+            }
+            if (holders.join().contains(new Superseded.Holder(asked.id(), asked.producerId()))) {
+                return refuseEpoch(request);
+            }
         }
         return (standing != Standing.FENCED && mustAbort(request, asked, entry)) || refuseEpoch(request);
     }

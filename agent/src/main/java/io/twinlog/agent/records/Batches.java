@@ -35,7 +35,7 @@ public final class Batches {
         return valid == buffer.capacity() ? buffer.array() : Arrays.copyOf(buffer.array(), valid);
     }
 
-    static void scan(UnifiedLog log, long from, long to, Consumer<RecordBatch> visitor) {
+    public static void scan(UnifiedLog log, long from, long to, Consumer<RecordBatch> visitor) {
         long next = Math.max(from, log.logStartOffset());
         try {
             for (long before = -1; before < next && next < to; ) {

@@ -164,18 +164,21 @@ public record TransactionalId(
         return mark == null ? null : mark.interruption();
     }
 
+    public boolean knows(long clientId) {
+        return clientId == producerId || clientId == previousProducerId;
+    }
+
     /** Judges a producer that turns up at an interrupted entry. */
     public Standing standing(long clientId, short clientEpoch) {
         Interruption interruption = interruption();
         if (interruption == null) {
             throw new IllegalStateException("Kafka judges the producers of an ID that was not interrupted");
         }
-        // The epoch before the first one of a producer ID is the last one of the previous ID.
-        boolean rolledOver = clientId != producerId && clientId == previousProducerId;
-        if (clientId != producerId && !rolledOver) {
+        if (!knows(clientId)) {
             return interruption.anyProducer() ? Standing.MUST_ABORT : Standing.FENCED;
         }
-        int epoch = rolledOver ? clientEpoch - LAST_CLIENT_EPOCH - 1 : clientEpoch;
+        // The epoch before the first one of a producer ID is the last one of the previous ID.
+        int epoch = clientId != producerId ? clientEpoch - LAST_CLIENT_EPOCH - 1 : clientEpoch;
         if (epoch < interruption.liveFrom()) {
             return Standing.FENCED;
         }
