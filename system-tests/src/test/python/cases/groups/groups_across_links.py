@@ -1,7 +1,8 @@
 """Groups read a topic of the link "us", whose mirror is behind when east dies. Its failover comes last. After the rejoin and
 the failback no offset may lie past its cut, whether the group is in another link or in none. And a group whose name both
 links match belongs to "eu", so its commits must stand while "us" has the other writer. No other link's
-listener serves it, and no new link takes it. An offset that crosses after the rejoin is not held to the old cut,
+listener serves it, no new link takes it, and "eu" does not leave it to "us".
+An offset that crosses after the rejoin is not held to the old cut,
 also while "us" is disarmed."""
 
 import time
@@ -26,6 +27,12 @@ def strays(p, group):
     wrong, other = [], admin(p.layout["clusters"]["west"]["clients"])
     if refusal(other.describe_consumer_groups([group])[group]) != "GROUP_AUTHORIZATION_FAILED":
         wrong.append("the listener of another link serves it")
+    for change in (["alter", "--groups", "eu.fraud", "--dry-run"], ["delete", "--yes"]):
+        done = attempt("link", *change, "--bootstrap-server", p.east, "--link", "eu")
+        need(
+            f"The groups {group} would pass to link us" in done.stderr,
+            f"link {change[0]} leaves it to a link that the other cluster writes: {done.stdout} {done.stderr}",
+        )
     try:
         link(p, "audit", "--topics", "audit", "--groups", "e[uv].*ort", "--dry-run")
         wrong.append("a new link may take it")

@@ -14,6 +14,7 @@ import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Links;
 import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,10 @@ public final class LinkGuards implements Component {
         this.broker = broker;
         broker.calls().serve(LinkChecks.FindUse.class, Access.NODE, (call, caller) -> findUse(call.now(), call.next()));
         broker.calls().serve(MatchGroups.class, Access.NODE, (call, caller) -> match(call));
+        broker.calls().serve(LinkChecks.CheckHeirs.class, Access.NODE, (call, caller) -> {
+            checkHeirs(call.spec(), group -> true);
+            return Done.DONE;
+        });
         broker.calls().serve(LinkChecks.CheckListeners.class, Access.NODE, (call, caller) -> {
             checkListeners(
                     call.spec(),
@@ -76,6 +81,9 @@ public final class LinkGuards implements Component {
         if (now != null && now.spec().groups().equals(spec.groups())) {
             return;
         }
+        if (now != null && !asStandby) {
+            checkHeirs(now.spec(), group -> !spec.coversGroup(group));
+        }
         for (Link other : broker.links()) {
             if (other.name().compareTo(spec.name()) <= 0
                     || (asStandby && other.spec().peerClusterId().equals(spec.peerClusterId()))) {
@@ -85,6 +93,22 @@ public final class LinkGuards implements Component {
             if (!taken.isEmpty()) {
                 throw new Refusal("Link " + other.name() + " already has the groups " + Names.some(taken)
                         + "; exclude them from one of the two links.");
+            }
+        }
+    }
+
+    private void checkHeirs(LinkSpec link, Predicate<String> released) {
+        List<Link> others = broker.links().stream()
+                .filter(other -> !other.spec().id().equals(link.id()))
+                .toList();
+        for (Link heir : Links.foreignHeirs(others, link)) {
+            List<String> passed = matchGroups(new MatchGroups(link, heir.spec())).stream()
+                    .filter(group -> released.test(group) && Links.hasGroup(others, heir.spec(), group))
+                    .toList();
+            if (!passed.isEmpty()) {
+                throw new Refusal(
+                        "The groups " + Names.some(passed) + " would pass to link " + heir.name()
+                                + ", whose writer would overwrite their offsets; exclude them from that link, or switch it over to this cluster, first.");
             }
         }
     }

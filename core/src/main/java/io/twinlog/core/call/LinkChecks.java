@@ -40,6 +40,9 @@ public interface LinkChecks {
 
     record Use(List<String> reasons) {}
 
+    /** To a broker of the writer, before the link is deleted: would a group fall to a link that another cluster writes? */
+    record CheckHeirs(LinkSpec spec) implements Call<Done> {}
+
     /** To any broker of the other cluster, which so learns the listener that it is reached on. */
     record CheckListeners(LinkSpec spec) implements Call<Done> {}
 }

@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Links;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.SpecChanges;
 import io.twinlog.core.producers.Settled;
@@ -237,6 +239,13 @@ final class LinkChanges {
             throw Words.notWriting(link);
         }
         checkAllCut(link);
+        return Links.foreignHeirs(site.cluster.links(), link.spec()).isEmpty()
+                ? requestDeletion(link, orderedBy)
+                : site.call(Address.DRIVER, new LinkChecks.CheckHeirs(link.spec()), Site.LONG)
+                        .thenCompose(none -> requestDeletion(link, orderedBy));
+    }
+
+    private CompletableFuture<Done> requestDeletion(Link link, String orderedBy) {
         UUID id = link.spec().id();
         Change change = new Change(Change.Kind.DELETE, link.spec(), "", orderedBy);
         return site.commit(Transitions.requestChange(link, change))

@@ -24,6 +24,14 @@ public final class Links {
         return owner != null && owner.spec().id().equals(link.id());
     }
 
+    /** The links that could get a group which this one lets go, and would then overwrite its offsets from another cluster. */
+    public static List<Link> foreignHeirs(List<Link> links, LinkSpec link) {
+        return links.stream()
+                .filter(other -> other.name().compareTo(link.name()) > 0
+                        && !other.state().inOffice())
+                .toList();
+    }
+
     /** The named link, or else the only one. */
     public static Link choose(List<Link> links, @Nullable String name, Serving serving) {
         if (links.isEmpty()) {
