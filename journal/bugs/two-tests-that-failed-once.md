@@ -12,8 +12,9 @@ Found by: a model testing the refused 0.4.0, and one testing the fixes of the fl
 
 Not found. `LinkDriverIT` then passed four runs of four, and `CausesIT` one of one, at load averages of 40 to 500 on 32 cores.
 
-One suspect, by reading: `LinkDriverIT` expects the next write at exactly the next offset, but its producer has no idempotence, so an attempt that is stored and not acknowledged shifts that.
+One suspect, by reading: `LinkDriverIT` expected the next write at exactly the next offset, but its producer has no idempotence, so an attempt that is stored and not acknowledged shifts that.
+It now requires that offset as the new writer's end, before it writes. That this was the cause is not shown.
 
 ## Test
 
-None can be built without the failure. Both tests are unchanged.
+None can be built without the failure. `CausesIT` is unchanged.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.lease.LeaseRules;
+import io.twinlog.core.report.Problem;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -96,7 +97,7 @@ class LinkDriverIT {
                 assertThat(run.stderr()).contains("already the writer");
             }
         });
-        assertThat(on(standby).awaitAccepted()).isEqualTo(last + 1);
+        on(standby).assertGoesOnAfter(last);
     }
 
     @Test
@@ -109,8 +110,22 @@ class LinkDriverIT {
         JsonNode report = sandbox.twinlog(standby, "switchover");
 
         assertThat(report.at("/phase_ms/fence").asLong()).isGreaterThanOrEqualTo(LeaseRules.LEASE.toMillis());
-        assertThat(on(standby).awaitAccepted()).isEqualTo(last + 1);
+        on(standby).assertGoesOnAfter(last);
+        assertNoWayBackWithTooFewReplicas();
         sandbox.start(dead.name());
+    }
+
+    /** The old writer, which lacks a broker, is now the standby. */
+    private void assertNoWayBackWithTooFewReplicas() {
+        sandbox.awaitPromotable(writer);
+        on(standby).setMinInSync("3");
+        soon().until(() -> sandbox.run(writer, "check").stdout().contains(Problem.TOO_FEW_REPLICAS));
+
+        assertThat(sandbox.run(writer, "check").exitCode()).isEqualTo(1);
+        assertRefused("than min.insync.replicas", writer, "switchover");
+
+        on(standby).setMinInSync(null);
+        soon().until(() -> sandbox.run(writer, "check").exitCode() == 0);
     }
 
     @Test
@@ -149,7 +164,7 @@ class LinkDriverIT {
                 .json();
 
         assertThat(report.path("partitions")).hasSize(2 * PARTITIONS);
-        assertThat(new Writes(sandbox, standby, "late").awaitAccepted()).isEqualTo(last + 1);
+        new Writes(sandbox, standby, "late").assertGoesOnAfter(last);
         // That takes a recovery point of the new generation.
         sandbox.awaitPromotable(writer);
         drivers.forEach(driver -> sandbox.heal(driver.name()));

@@ -11,10 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.core.ConditionFactory;
 
@@ -37,6 +43,36 @@ record Writes(Sandbox sandbox, String cluster, String topic) {
                     .toCompletionStage()
                     .toCompletableFuture());
         }
+    }
+
+    /** Null sets it back to the default. */
+    void setMinInSync(String replicas) {
+        var change = new AlterConfigOp(
+                new ConfigEntry("min.insync.replicas", replicas), replicas == null ? OpType.DELETE : OpType.SET);
+        try (Admin admin =
+                Admin.create(sandbox.clientSettings(sandbox.cluster(cluster).direct()))) {
+            soon().ignoreExceptions()
+                    .untilAsserted(() -> admin.incrementalAlterConfigs(
+                                    Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                            .all()
+                            .get());
+        }
+    }
+
+    /** Its end is read before any write, since an attempt may be stored and not acknowledged. */
+    void assertGoesOnAfter(long last) {
+        TopicPartition first = new TopicPartition(topic, 0);
+        try (Admin admin =
+                Admin.create(sandbox.clientSettings(sandbox.cluster(cluster).direct()))) {
+            soon().ignoreExceptions()
+                    .until(
+                            () -> admin.listOffsets(Map.of(first, OffsetSpec.latest()))
+                                    .partitionResult(first)
+                                    .get()
+                                    .offset(),
+                            end -> end == last + 1);
+        }
+        assertThat(awaitAccepted()).isGreaterThan(last);
     }
 
     KafkaProducer<String, String> producer() {

@@ -59,6 +59,10 @@ final class Rehearsal {
             return Optional.of(
                     "a replica starts at " + leader.highestStart() + ", and may lack the writer's first records");
         }
+        if (broker.view().linkOfShadow(leader.name().topic()) == null
+                && leader.partition().isUnderMinIsr()) {
+            return Optional.of("it has fewer replicas in sync than min.insync.replicas, and would take no writes");
+        }
         return Optional.empty();
     }
 }

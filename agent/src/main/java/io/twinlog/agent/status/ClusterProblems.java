@@ -9,15 +9,18 @@ import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
 
 /** What a cluster's metadata alone shows to be wrong with a link. */
 final class ClusterProblems {
     private ClusterProblems() {}
 
-    static List<Problem> of(LinkView view, Link link) {
+    static List<Problem> of(LinkView view, Link link, int defaultMinInSync) {
         List<String> leaderless = new ArrayList<>();
         List<String> alone = new ArrayList<>();
+        List<String> unwritable = new ArrayList<>();
         List<String> worn = new ArrayList<>();
         int wornFrom = EpochBands.firstEpoch(link.state().localBand()) + EpochBands.WIDTH / 2;
         for (TopicImage topic : view.topics(link)) {
@@ -27,6 +30,9 @@ final class ClusterProblems {
                 }
                 if (!partition.hasLeader()) {
                     leaderless.add(topic.name() + "-" + index);
+                } else if (partition.isr.length < partition.replicas.length
+                        && partition.isr.length < minInSync(view, topic, defaultMinInSync)) {
+                    unwritable.add(topic.name() + "-" + index);
                 } else if (partition.isr.length == 1 && partition.replicas.length > 1) {
                     alone.add(topic.name() + "-" + index);
                 }
@@ -58,6 +64,14 @@ final class ClusterProblems {
                     "Over half of this generation's leader epochs are used in " + Names.some(worn) + ".",
                     "Find out why leaders change so often, and switch over and back before they run out."));
         }
+        if (standby && !unwritable.isEmpty()) {
+            problems.add(new Problem(
+                    Problem.TOO_FEW_REPLICAS,
+                    true,
+                    "The standby has fewer replicas of " + Names.some(unwritable)
+                            + " in sync than min.insync.replicas, so they would take no writes after a flip.",
+                    "Start the standby's other brokers, or let them catch up."));
+        }
         if (standby && !alone.isEmpty()) {
             problems.add(new Problem(
                     "one-replica",
@@ -67,6 +81,14 @@ final class ClusterProblems {
                     "Start the standby's other brokers, or let them catch up."));
         }
         return problems;
+    }
+
+    private static int minInSync(LinkView view, TopicImage topic, int otherwise) {
+        String own = view.image()
+                .configs()
+                .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name()))
+                .get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+        return own == null ? otherwise : Integer.parseInt(own.trim());
     }
 
     /** Whether the link's groups, transactions or cuts need an internal topic. */

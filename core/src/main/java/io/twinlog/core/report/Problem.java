@@ -10,6 +10,7 @@ import java.util.Comparator;
  */
 public record Problem(String code, boolean blocking, String text, String remedy) {
     public static final String NO_WRITER = "no-writer";
+    public static final String TOO_FEW_REPLICAS = "too-few-replicas";
     public static final String LINE_CUT = "line-cut";
 
     /** Who takes writes comes first, and then what blocks a failover. */
