@@ -39,9 +39,13 @@ final class FreshConnections {
     private final Broker broker;
     private final Set<Endpoint> failing = ConcurrentHashMap.newKeySet();
     private int turn;
+    private volatile int neighbour;
 
     /** To any broker: fails unless that one of its cluster answers it. */
     record GreetBroker(int id) implements Call<ProtocolVersion> {}
+
+    /** To any broker: fails unless the link's witness answers it. */
+    record GreetWitness(String link) implements Call<ProtocolVersion> {}
 
     record Outcome(List<Problem> problems, List<Certificate> witness) {}
 
@@ -54,6 +58,12 @@ final class FreshConnections {
                         Access.NODE,
                         (call, caller) -> broker.network()
                                 .call(new Address.Broker(call.id()), new ProtocolVersion.AskVersion(), TIMEOUT));
+        broker.calls()
+                .serveAsync(
+                        GreetWitness.class,
+                        Access.NODE,
+                        (call, caller) ->
+                                greetWitness(broker.view().chosen(call.link()).spec()));
     }
 
     Outcome tryAll(LinkSpec link) {
@@ -123,15 +133,37 @@ final class FreshConnections {
         return hiddenFailure(
                         () -> presented.addAll(
                                 WitnessProbe.call(Agent.settings().witness(), link.witness(), TIMEOUT)),
-                        () -> broker.network()
-                                .await(new Address.Witness(link.witness()), new ProtocolVersion.AskVersion(), TIMEOUT))
+                        () -> Futures.await(greetWitness(link).exceptionallyCompose(own -> askNeighbour(link))))
                 .map(reason -> new Problem(
                         "cannot-connect",
                         true,
-                        "A new connection to the witness fails, although an open one works: "
+                        "A new connection from broker " + broker.brokerId()
+                                + " to the witness fails, although the witness is up: "
                                 + reason.replaceFirst("\\.$", "") + ".",
-                        "Renew its certificate, or correct the witness.* settings of cluster " + broker.clusterId()
-                                + "."));
+                        "Renew its certificate, or correct the firewall or the witness.* settings of cluster "
+                                + broker.clusterId() + "."));
+    }
+
+    private CompletableFuture<ProtocolVersion> greetWitness(LinkSpec link) {
+        return broker.network().call(new Address.Witness(link.witness()), new ProtocolVersion.AskVersion(), TIMEOUT);
+    }
+
+    /** The driver speaks through any broker that the witness admits, so it would never miss this one. */
+    private CompletableFuture<ProtocolVersion> askNeighbour(LinkSpec link) {
+        List<Integer> others = broker.liveBrokers().stream()
+                .filter(id -> id != broker.brokerId())
+                .sorted()
+                .toList();
+        if (others.isEmpty()) {
+            return CompletableFuture.failedFuture(new NoAnswer("there is no other broker"));
+        }
+        int tried = neighbour;
+        return broker.network()
+                .call(
+                        new Address.Broker(others.get(Math.floorMod(broker.brokerId() + tried, others.size()))),
+                        new GreetWitness(link.name()),
+                        TIMEOUT)
+                .whenComplete((version, failure) -> neighbour = failure == null ? tried : tried + 1);
     }
 
     /** Why a new connection fails both before and after the node is seen to be up. One that is down is reported elsewhere. */
