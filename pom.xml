@@ -20,6 +20,7 @@
     <module>cli</module>
     <module>dist</module>
     <module>system-tests/kafka-4.3</module>
+    <module>system-tests/connect</module>
     <module>system-tests</module>
   </modules>
 

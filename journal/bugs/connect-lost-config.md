@@ -19,7 +19,7 @@ Stock Kafka does the same: after its config topic had lost three connectors, a s
 
 ## Test
 
-None in the build, which has no Connect. The fault is in the worker's memory, so single requests cannot show it.
+`cases/producers/connect_lost_config.py`, expected to fail.
 
 ## Cost
 
