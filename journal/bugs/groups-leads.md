@@ -8,7 +8,7 @@ Found by: a model reading the code of groups
 
 | Lead | On this tree |
 |---|---|
-| `Following.copy` takes a half-read shadow for whole during a rejoin | Still so, by reading. After a switchover, the old writer must be away until the new one has compacted its offsets, and be failed over to while it copies them. Groups whose offsets are still to come then have none |
+| `Following.copy` takes a half-read shadow for whole during a rejoin | Staged, and [fixed](half-copied-offsets-shadow.md#the-same-on-an-old-writer) |
 | A librdkafka member reads out of order once | Still so if its dismissal takes over 10 s, as with a longer heartbeat interval |
 | A `latest` group whose start had not crossed | [Still so](members-without-offsets.md) |
 | A restarted pipeline waited 103 s for an old member after `--abort-open-transactions` | Seen once, and not tried again |
@@ -17,14 +17,12 @@ Found by: a model reading the code of groups
 
 ## Cause
 
-A rejoining cluster is taken to have no earlier copy. After a switchover, its own offsets are one.
 For the second, a leader cannot tell a member's position check from another consumer's, and so holds both back for a fixed time.
 
 ## Fix
 
-None yet. For the first, its own offsets should stand in until the shadow is whole, as after an outage. That touches every switchover, and was not landed without a test.
 A longer wait for the second would stop each librdkafka consumer that uses `assign()` for as long.
 
 ## Test
 
-None. The first needs a copy that stops between a generation's mark and the compacted offsets' successors, which the sandbox cannot stage.
+`LongOutageIT` has the first.

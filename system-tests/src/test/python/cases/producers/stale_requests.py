@@ -8,6 +8,7 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from lib import QUIET, committed, main, named, need, pair, read, until, write
+from polling import Polling
 from settling import FENCED, OTHER_PRODUCER_ID, Payer
 from wire import HUNG_UP, Wire, text
 
@@ -57,10 +58,13 @@ class Worker(Wire):
 
 def check():
     with pair() as p:
-        p.topics(**{name: 1 for name in ("pay", "sink", "configs", "orders", THROUGH, FRESH)})
+        p.topics(**{name: 1 for name in ("pay", "sink", "configs", "orders", "jobs", THROUGH, FRESH)})
         east, west = (p.layout["clusters"][name]["clients"] for name in ("east", "west"))
-        for topic in ("orders", THROUGH, FRESH):
+        for topic in ("orders", "jobs", THROUGH, FRESH):
             write(east, topic, named("r", 0, 10))
+        settings = {"auto.offset.reset": "earliest", "enable.auto.commit": False}
+        beginner = Polling(east, "beginner", lambda c: c.subscribe(["jobs"]), **settings)
+        until(lambda: len(beginner.seen) == 10, "a new group reads", 120)
         for topic in ("orders", THROUGH):
             commit(east, topic, 3)
         flink, leader = Payer(east, "sink-0-1", 1, "sink"), Payer(east, "connect-cluster-workers", 2, "configs")
@@ -74,6 +78,7 @@ def check():
         until(lambda: Wire(east, 777).produce("pay", 0) == 0, "the old writer acknowledges the write's twin")
         for topic in ("orders", THROUGH, FRESH):
             commit(east, topic, 10)
+        beginner.consumer.commit(offsets=[TopicPartition("jobs", 0, 10)], asynchronous=False)
         p.fail_over()
         until(lambda: Wire(west, 779).produce("pay", 0) == 0, "west writes")
         wrong = []
@@ -83,7 +88,7 @@ def check():
         else:
             need(held.produce("pay", 0) == 0, "the write is refused on a new connection too")
 
-        for topic in ("orders", THROUGH, FRESH):
+        for topic in ("orders", "jobs", THROUGH, FRESH):
             if delete(west, topic, 10) or len(read(p.west, topic)) != 10:
                 wrong.append(f"unread records of {topic} are deleted")
         if not wrong:

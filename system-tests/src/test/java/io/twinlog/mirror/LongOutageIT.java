@@ -10,11 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -26,6 +30,8 @@ class LongOutageIT {
     private static final String GROUP = "pipeline";
     private static final String PLAIN = "plain";
     private static final Duration SETTLING = Duration.ofSeconds(3);
+    private static final int BALLAST = 750;
+    private static final long SLOW_LINE = 500_000;
 
     @Test
     void aGroupKeepsItsLastCoveredOffsetThoughTheWriterCompactedItAway(
@@ -61,6 +67,69 @@ class LongOutageIT {
             west.twinlog("failover", "--depose-live-writer");
             assertCommitted(west, input, 6);
         }
+    }
+
+    @Test
+    void anOldWriterKeepsItsOwnOffsetsUntilItHasCopiedTheirSuccessors(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        SandboxOptions options = new SandboxOptions()
+                .brokers(1)
+                .combined()
+                .internalPartitions(1)
+                .setting("log.cleaner.backoff.ms", "200")
+                .setting("offset.metadata.max.bytes", "30000")
+                .setting("offsets.topic.segment.bytes", "1048576")
+                .jvmOption("-Dtwinlog.cleaning.hold.ms=5000");
+        try (Sandbox sandbox = Sandbox.up(folder, options)) {
+            Site east = new Site(sandbox, Sandbox.EAST);
+            Site west = new Site(sandbox, Sandbox.WEST);
+            TopicPartition input = east.create("input", Map.of(), 101);
+            eventually().untilAsserted(() -> east.write(input, numbered("in", 9)));
+            eventually().untilAsserted(() -> commit(east, PLAIN, input, 3));
+            commitBallast(east, input, 1);
+            eventually().until(() -> committed(west, "ballast" + (BALLAST - 1), input) != null);
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(committed(west, PLAIN, input)).isEqualTo(3));
+            sandbox.awaitPromotable(Sandbox.WEST);
+
+            // The ballast keeps the old writer from the new one's mark, and later from the offset that follows it.
+            sandbox.slow(Sandbox.EAST, Sandbox.WEST, SLOW_LINE);
+            west.twinlog("switchover");
+            sandbox.cut(Sandbox.WEST, Sandbox.EAST);
+            sandbox.cut(Sandbox.EAST, Sandbox.WEST);
+            commitBallast(west, input, 2);
+            commit(west, PLAIN, input, 6);
+            long replacedBelow = west.offset(OFFSETS, OffsetSpec.latest());
+            compactOften(west);
+            eventually().until(() -> {
+                commit(west, PLAIN, input, 6);
+                return cleanedBelow(west) > replacedBelow;
+            });
+            sandbox.heal(Sandbox.EAST);
+            sandbox.slow(Sandbox.EAST, Sandbox.WEST, SLOW_LINE);
+
+            // It answers only once it has read the mark.
+            eventually().until(() -> east.committed("nobody", input) == null);
+            sandbox.kill(Sandbox.WEST);
+            east.twinlog("failover");
+            assertThat(committed(east, PLAIN, input)).isIn(3L, 6L);
+        }
+    }
+
+    /** Takes the slow line about 40 s, and is random so that nothing can compress it. */
+    private static void commitBallast(Site site, TopicPartition input, long offset) {
+        Random random = new Random(offset);
+        site.admin(admin -> KafkaFuture.allOf(IntStream.range(0, BALLAST)
+                .mapToObj(i -> {
+                    byte[] noise = new byte[20_000];
+                    random.nextBytes(noise);
+                    var commit =
+                            new OffsetAndMetadata(offset, Base64.getEncoder().encodeToString(noise));
+                    return admin.alterConsumerGroupOffsets("ballast" + i, Map.of(input, commit))
+                            .all();
+                })
+                .toArray(KafkaFuture<?>[]::new)));
     }
 
     /**

@@ -7,6 +7,7 @@ import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
 import java.time.Duration;
 import java.util.HashSet;
@@ -110,8 +111,7 @@ final class Following {
 
     private void copy(Link link) {
         GroupLedger<CoordinatorRecord> ledger = reader.ledger();
-        // A cluster that rejoins has no earlier copy, only offsets of its own.
-        Basis basis = new Basis(ledger, coordinator.links(), reader.isWhole() || link.phase() == Phase.REJOINING);
+        Basis basis = new Basis(ledger, coordinator.links(), reader.isWhole() || hasNoEarlierCopy(link.state()));
         boolean startOver = !basis.equals(replacedOn);
         Set<String> names = ledger.takeChanged();
         if (!startOver && names.isEmpty() && System.nanoTime() - wroteNanos < REVIEW_NANOS) {
@@ -128,6 +128,11 @@ final class Following {
         wroteNanos = System.nanoTime();
         skipped = outcome.skipped();
         conflicts = outcome.live().stream().filter(ledger::has).sorted().toList();
+    }
+
+    /** After a switchover its own offsets are one, and it may be failed over to. After a failover they count lost records. */
+    private static boolean hasNoEarlierCopy(LinkState state) {
+        return state.phase() == Phase.REJOINING && !state.justHandedOver() && !state.whole();
     }
 
     private Outcome write(

@@ -10,11 +10,15 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +35,7 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -153,21 +158,49 @@ public final class StaleDeletions implements Component {
     private static Judged judge(Shard shard, List<Deletion> deletions) {
         List<String> unread = new ArrayList<>();
         List<Deletion> followed = new ArrayList<>();
-        for (String group : shard.allNames()) {
-            for (Deletion deletion : deletions) {
+        List<String> groups = shard.allNames();
+        Map<Slot, String> unplaced = unplaced(shard);
+        for (Deletion deletion : deletions) {
+            Slot slot = new Slot(deletion.topic(), deletion.partition());
+            String where = " in " + slot.topic() + "-" + slot.partition();
+            Shard topics = shard.ofTopic(slot.topic());
+            boolean byAnyGroup = deletion.byAnyGroup()
+                    && topics != null
+                    && mayBeRecent(topics.mark(), topics.link().generation(), System.currentTimeMillis());
+            if (byAnyGroup && unplaced.containsKey(slot)) {
+                unread.add(unplaced.get(slot) + " had begun, and has no offset" + where);
+            }
+            for (String group : groups) {
                 boolean owns = deletion.byStreams() && deletion.topic().startsWith(group + "-");
-                Commit commit = owns || deletion.byAnyGroup()
-                        ? shard.offset(group, new Slot(deletion.topic(), deletion.partition()))
-                        : null;
+                Commit commit = owns || byAnyGroup ? shard.offset(group, slot) : null;
                 if (commit != null && commit.offset() < deletion.offset()) {
-                    unread.add(group + " is at " + commit.offset() + " in " + deletion.topic() + "-"
-                            + deletion.partition());
+                    unread.add(group + " is at " + commit.offset() + where);
                 } else if (commit != null && owns) {
                     followed.add(deletion);
                 }
             }
         }
         return new Judged(unread, followed);
+    }
+
+    /** A broker that has restarted knows only that the failover came before. The mark has its time, once it is written. */
+    static boolean mayBeRecent(@Nullable GroupMark mark, int generation, long nowMs) {
+        GroupMark.Failover failover = mark == null ? null : mark.failover();
+        return failover == null || failover.generation() < generation || failover.isRecent(nowMs);
+    }
+
+    /** For each partition, a group that began there before the failover, which may have undone its first commit. */
+    private static Map<Slot, String> unplaced(Shard shard) {
+        Map<Slot, String> groups = new HashMap<>();
+        for (Note note : shard.notes().all()) {
+            Start start = note.kind() == Note.Kind.START ? shard.notes().start(note.group(), note.subject()) : null;
+            if (start != null
+                    && start.generation() < shard.link().generation()
+                    && shard.offset(note.group(), note.subject()) == null) {
+                groups.put(note.subject(), ShareOffsets.owner(note.group()));
+            }
+        }
+        return groups;
     }
 
     private void decide(Request request, List<Deletion> doubted, List<Judged> answers) {

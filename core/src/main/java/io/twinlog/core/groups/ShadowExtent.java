@@ -16,12 +16,13 @@ public final class ShadowExtent {
     public void read(long offset) {
         if (offset > next) {
             lastRemoved = offset - 1;
+            whole = false;
         }
         next = offset + 1;
     }
 
     /**
-     * Once whole, it stays so: later records only add to what was read.
+     * Once whole, it stays so until the next gap: other records only add to what was read.
      *
      * @param reachesPoint whether reading has reached the recovery point
      * @param refilled whether it has reached the end of any new copy, of which a first part need not show a gap

@@ -21,6 +21,14 @@ class ShadowExtentTest {
     }
 
     @Test
+    void anOldWritersEmptyShadowIsWholeNoLongerOnceAGapArrives() {
+        assertThat(extent.isWhole(true, true, offset -> false)).isTrue();
+        LongStream.of(0, 50).forEach(extent::read);
+
+        assertThat(extent.isWhole(true, true, offset -> false)).isFalse();
+    }
+
+    @Test
     void aShadowCompactedPastThePointIsWholeOnlyOnceThePointHasPassedItsLastGap() {
         LongStream.of(0, 50, 90, 91).forEach(extent::read);
 
