@@ -15,14 +15,15 @@ A copy passes a gap at once, but the commits that came before the deletion wait 
 
 ## Fix
 
-The cut reports each log's start. Where the history has a gap, that start is stored with the cuts, and the link's groups are raised to it.
+The cut reports each log's start. A failover stores it with the cuts, and every offset from before is raised to it where offsets are lowered too (`StoredOffsets`). At first that was done only
+where the history had a gap, and not at a late cut.
 
-It is not done for a partition that is cut late, after an `early-deletion`, for a group outside the link, or if the history does not answer within 2 s. None of those was staged.
+Left over, and seen only in the code: a Java member that joins while such a partition is still closed gets the offset as it is, since the start is not known yet. A leader can only send it back.
 
 ## Test
 
-The case `offset_below_a_gap`.
+The cases `offset_below_a_gap` and `closed_partition`.
 
 ## Cost
 
-A failover waits up to 2 s for the history. A group that was out of range on the writer too starts at the log's start there.
+A failover's stored cuts are up to twice as long. A group that was out of range on the writer too starts at the log's start there.

@@ -1,11 +1,14 @@
 """One partition of two has no leader on the standby at a failover, and stays closed. The group's offset there is past the
 cut to come. A Java member must read the open partition and commit, and the admin client must not say that the group has no
-offset in the closed one. Once that opens, the member must skip nothing there."""
+offset in the closed one. Once that opens, the member must skip nothing there.
+
+Another group's offsets lie below the logs' starts, with no gap in the history. Each must be raised to its start."""
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from lib import QUIET, Java, Short, admin, main, missing, named, need, pair, until, write
+from logs import extent, trim
 from polling import stored
 
 
@@ -22,7 +25,14 @@ def check():
         consumer = Consumer({"bootstrap.servers": p.east, "group.id": "g", **QUIET})
         offsets = [TopicPartition("t", opened, 100), TopicPartition("t", closed, 130)]
         consumer.commit(offsets=offsets, asynchronous=False)
+        behind = Consumer({"bootstrap.servers": p.east, "group.id": "behind", **QUIET})
+        behind.commit(offsets=[TopicPartition("t", index, 5) for index in (0, 1)], asynchronous=False)
+        for index in (0, 1):
+            trim(p.east, "t", 20, index)
         p.settle()
+        for index in (0, 1):
+            until(lambda: stored(p.west, "behind", "t", index) == 5, "the other group's commit on the standby")
+            until(lambda: extent(p.west, "t", index)[0] == 20, "the deletion on the standby")
         until(lambda: stored(p.west, "g", "t", closed) == 130, "the commit on the standby")
         alive = f"127.0.0.1:{p.layout['clusters']['west']['brokers'][0]['ports']['DIRECT']}"
         p.act("stop", "west/202")
@@ -48,6 +58,8 @@ def check():
         late = named("late", 0, 100)
         write(p.west, "t", late, closed)
         need(stored(p.west, "g", "t", closed) == 100, "the member's commits kept its offset past the cut")
+        raised = [stored(p.west, "behind", "t", index) for index in (opened, closed)]
+        need(raised == [20, 20], f"offsets below the starts of the open and the closed partition are at {raised}")
         member.tell("go")
         until(lambda: late[-1] in member.lines, "the member reads the other partition")
         gone = missing(late, member.lines)

@@ -18,7 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Holds every offset on a log to that log's cut, whichever link its group is in. Some cuts are made only later. */
+/** Holds every offset on a log between that log's start and its cut, whichever link its group is in. Some cuts are made only later. */
 final class StoredOffsets {
     interface Ends {
         /** Null if the offset is left alone. */
@@ -40,9 +40,12 @@ final class StoredOffsets {
         Set<String> rewound = new HashSet<>();
         for (String group : cuts.lossy() || shard.anyLinkFailedOver() ? shard.allNames() : List.<String>of()) {
             shard.offsets(group).forEach((slot, commit) -> {
-                if (limit(shard, new Own(cuts, settling), group, slot, commit) instanceof CommitLimit.At at
-                        && commit.offset() > at.end().offset()) {
-                    records.add(GroupRecords.offset(group, slot, commit.loweredTo(at.end())));
+                Own own = new Own(cuts, settling);
+                Commit kept = within(shard, own, limit(shard, own, group, slot, commit), slot, commit);
+                if (kept.offset() != commit.offset()) {
+                    records.add(GroupRecords.offset(group, slot, kept));
+                }
+                if (kept.offset() < commit.offset()) {
                     rewound.add(ShareOffsets.owner(group));
                 }
             });
@@ -73,13 +76,29 @@ final class StoredOffsets {
             return null;
         }
         CommitLimit limit = limit(shard, null, group, slot, commit);
-        return limit instanceof CommitLimit.Pending ? null : within(limit, commit);
+        return limit instanceof CommitLimit.Pending ? null : within(shard, null, limit, slot, commit);
     }
 
-    private static Commit within(CommitLimit limit, Commit commit) {
-        return limit instanceof CommitLimit.At at && commit.offset() > at.end().offset()
-                ? commit.loweredTo(at.end())
+    /** A copy's start can pass an offset whose successor is not safe yet. Out of range, the group would skip to the end. */
+    private static Commit within(Shard shard, @Nullable Own own, CommitLimit limit, Slot slot, Commit commit) {
+        if (!(limit instanceof CommitLimit.At at)) {
+            return commit;
+        }
+        if (commit.offset() > at.end().offset()) {
+            return commit.loweredTo(at.end());
+        }
+        Cuts cuts = cuts(shard, own, slot);
+        PartitionId partition = shard.partition(slot, commit.topicId());
+        Position start =
+                cuts == null || partition == null ? null : cuts.starts().get(partition);
+        return start != null && commit.offset() < start.offset()
+                ? new Commit(start, "", commit.timestampMs(), commit.expiresMs(), commit.topicId())
                 : commit;
+    }
+
+    private static @Nullable Cuts cuts(Shard shard, @Nullable Own own, Slot slot) {
+        Shard topics = shard.ofTopic(slot.topic());
+        return topics == null ? null : topics == shard && own != null ? own.cuts() : topics.cuts();
     }
 
     /** A late cut opens its partition before {@link #clampAll} has run, so answers are clamped too. */
@@ -103,6 +122,14 @@ final class StoredOffsets {
                             .setCommittedOffset(at.end().offset())
                             .setCommittedLeaderEpoch(-1)
                             .setMetadata("");
+                } else if (commit != null && partition.committedOffset() == commit.offset()) {
+                    long raised = within(shard, null, limit, slot, commit).offset();
+                    if (raised > commit.offset()) {
+                        partition
+                                .setCommittedOffset(raised)
+                                .setCommittedLeaderEpoch(-1)
+                                .setMetadata("");
+                    }
                 }
                 // A client that repeated it in its commits would look stale.
                 if (failover != null && EpochBands.bandOf(partition.committedLeaderEpoch()) < failover.generation()) {
@@ -114,7 +141,7 @@ final class StoredOffsets {
 
     private static CommitLimit limit(Shard shard, @Nullable Own own, String group, Slot slot, Commit commit) {
         Shard topics = shard.ofTopic(slot.topic());
-        Cuts cuts = topics == null ? null : topics == shard && own != null ? own.cuts() : topics.cuts();
+        Cuts cuts = cuts(shard, own, slot);
         PartitionId partition = cuts == null || !cuts.lossy() ? null : shard.partition(slot, commit.topicId());
         if (topics == null || cuts == null || partition == null) {
             return new CommitLimit.None();

@@ -111,7 +111,7 @@ final class Promotion {
      */
     CompletableFuture<Link> finish(Cuts earlier, FlipReport report) {
         found.cuts.putAll(earlier.positions().byPartition());
-        found.starts.putAll(earlier.startsAfterGaps().byPartition());
+        found.starts.putAll(earlier.starts().byPartition());
         found.add(report);
         Order order = new Order(
                 job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());

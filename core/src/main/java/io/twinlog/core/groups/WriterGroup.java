@@ -6,7 +6,6 @@ import io.twinlog.core.link.Position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -59,9 +58,7 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
                 readLost |= commit.offset() > 0;
             } else {
                 boolean beyond = commit.offset() > end.offset();
-                kept.put(
-                        entry.getKey(),
-                        beyond ? commit.loweredTo(end) : pastGap(commit, cuts, Objects.requireNonNull(partition)));
+                kept.put(entry.getKey(), beyond ? commit.loweredTo(end) : commit);
                 readLost |= beyond;
             }
         }
@@ -72,14 +69,6 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
             startEmptyPartitions(cuts, partitions, members, kept, nowMs);
         }
         return new Cut<>(new WriterGroup<>(kept, transactional, membership), readLost, keepsMembers);
-    }
-
-    /** A copy passes a gap before the commits that came before it are safe. Out of range, the group would skip to the end. */
-    private static Commit pastGap(Commit commit, Cuts cuts, PartitionId partition) {
-        Position start = cuts.startsAfterGaps().get(partition);
-        return start != null && commit.offset() < start.offset()
-                ? new Commit(start, "", commit.timestampMs(), commit.expiresMs(), commit.topicId())
-                : commit;
     }
 
     /** Whatever its {@code auto.offset.reset}, a member stood at 0 there. With no offset it would skip to the end. */

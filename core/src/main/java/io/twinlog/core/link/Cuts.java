@@ -12,7 +12,7 @@ import java.util.Set;
  * @param abortedProducers the producer IDs whose transactions the cuts have aborted
  * @param keepsTransactions whether the transactions that were open at the cut go on; otherwise the cut aborted them
  * @param takenBack as {@link Order#takesBack}, for a coordinator that settles after the opening
- * @param startsAfterGaps where the logs start that passed a gap. Their groups' offsets may have stayed below it
+ * @param starts after a failover, where the logs start that do not at 0. Their groups' offsets may have stayed below it
  */
 public record Cuts(
         int generation,
@@ -22,12 +22,12 @@ public record Cuts(
         Set<Long> abortedProducers,
         boolean keepsTransactions,
         boolean takenBack,
-        Positions startsAfterGaps) {
+        Positions starts) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
 
     public Cuts {
-        startsAfterGaps = Objects.requireNonNullElse(startsAfterGaps, Positions.NONE);
+        starts = Objects.requireNonNullElse(starts, Positions.NONE);
         abortedProducers = Objects.requireNonNullElse(abortedProducers, Set.of());
     }
 
