@@ -2,6 +2,7 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
@@ -139,13 +140,24 @@ public final class Groups implements Component {
                                 .forEach(Keeper::lookUpHeldPipelines));
     }
 
-    /** After a handover they wait at the other cluster, and this one may yet take the link back. */
+    /** After a handover they wait at the other cluster, and without a lease they are sent there. This one may yet go on. */
     private void keepAbsentMembers() {
-        broker.links().stream()
-                .filter(link -> link.state().justHandedOver() || link.phase() == Phase.PROMOTING)
-                .flatMap(link -> keepersOf(link).values().stream())
+        for (Link link : broker.links()) {
+            if (link.state().justHandedOver() || link.phase() == Phase.PROMOTING) {
+                renewSessions(link, GroupAccess.CLOSED);
+            } else if (link.phase().takesWrites()
+                    && !link.spec().followingListeners().isEmpty()
+                    && !broker.service(Leases.class).holds(link)) {
+                renewSessions(link, GroupAccess.OPEN);
+            }
+        }
+    }
+
+    private void renewSessions(Link link, GroupAccess onlyIf) {
+        keepersOf(link)
+                .values()
                 .forEach(keeper -> keeper.coordinator().ask(shard -> {
-                    for (String name : shard.access() == GroupAccess.CLOSED ? shard.names() : List.<String>of()) {
+                    for (String name : shard.access() == onlyIf ? shard.names() : List.<String>of()) {
                         Memberships.ids(shard.group(name))
                                 .forEach(id -> shard.sessions().renew(shard.group(name), id));
                     }
