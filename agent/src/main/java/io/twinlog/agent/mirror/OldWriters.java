@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Event;
@@ -31,7 +32,7 @@ public final class OldWriters {
      */
     Set<Plan> compare(Link link, SourceLogs.Described writers, List<Plan> plans) {
         // A backup may end at or beyond the cut, and still lack what was written after it.
-        boolean restored = broker.service(Restores.class).isOldWriterRestored(link, writers);
+        boolean restored = broker.service(Restores.class).isOldWriterRestored(link, writers) && !stampWasReplaced(link);
         List<Plan> lacking = plans.stream()
                 .filter(plan -> plan.copy().shadow == null && Plan.isRejoin(link))
                 .filter(plan -> isShort(link, plan)
@@ -58,6 +59,13 @@ public final class OldWriters {
         }
         ranges.forEach((kind, gone) -> Futures.await(Losses.record(broker, link, kind, gone, List.of())));
         return lacking.stream().filter(plan -> isShort(link, plan)).collect(Collectors.toSet());
+    }
+
+    /** A driver of release 0.3.0 removes the last generation's stamp when it stores the first of this one. */
+    private boolean stampWasReplaced(Link link) {
+        return broker.view().protocol() < ProtocolVersion.FOURTH
+                && Restores.stamp(broker.view(), link) > 0
+                && Restores.stamp(broker.view(), link, link.generation() - 1) == 0;
     }
 
     /** Blocks. The same for logs that have no source to be compared with, each with its cut. */
