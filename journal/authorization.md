@@ -16,7 +16,7 @@ that get past the check with a list. A new call that is open to a monitor or an 
 ## What a reading of every registration and interceptor found
 
 No call had the wrong level, and the interceptors that answer or act for a client already asked the authorizer. The
-faults were beside them. All were found by reading; the first three have a test, and the others do not.
+faults were beside them. All were found by reading; all have a test, except what the fourth says of old IDs and sequence gaps.
 
 | Fault | Fix |
 |---|---|

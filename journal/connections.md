@@ -54,7 +54,7 @@ with that gone, a switchover ran out of time. Such a refusal now moves on to the
 ## The witness
 
 The JDK's `HttpsServer` calls `getHostName` on each caller, and has no setting against it. Pointing the JVM at an empty hosts file would also stop it from resolving its own address. It now listens with Apache HttpCore.
-`GatewaysIT` gives it a table of hosts that never answers.
+`ConnectionsIT` gives it a table of hosts that never answers.
 
 **The first version was wrong, and every local test passed.** It used HttpCore's blocking server, which I took to start a thread for each connection. It ran 15. With 2 x 48 brokers
 about 900 connections were open, so most waited: `check` said that the witness did not answer, and brokers kept their leases only because the standby granted them. A failover would have been refused.

@@ -14,7 +14,10 @@ Each needs a program or a fault that the sandbox lacks, or was never written.
 
 ## Fix
 
-In part. `FranzGoIT` speaks in that library's name, and `FollowingScopeIT` sends every request type. A model testing the core ran two links and losses of power under random load, outside the suite. The rest has no check yet.
+In part. `FranzGoIT` speaks in that library's name, and `FollowingScopeIT` sends every request type. A model testing the core ran two links and losses of power under random load, outside the suite.
+`ConnectionsIT` guards the stall at a new login and the witness without DNS. `CallServerTest` guards a reader's share of calls, and `FenceTest` that a refused write makes no direct producer. The rolling upgrade is [run by hand](upgrade-from-0.3.0.md).
+
+Still without a check: a refused write's effect on old producer IDs and sequence gaps, a commit in flight at `link create`, the `early-deletion` event, the `equal-node-ids` warning, Flink, and a restored writer under load.
 
 ## Test
 

@@ -89,10 +89,8 @@ class RunbooksIT {
         assertThat(dir.resolve("failover-report.json")).content().contains("\"cut_offset\":101");
 
         sandbox.start(EAST);
-        // As typed, the replay would wait six minutes for producers that have all been closed.
-        notYetRun.computeIfPresent(
-                "Failback",
-                (name, script) -> script.replace("quarantine replay", "quarantine replay --producers-done"));
+        // The replay would wait until six minutes after the failover, for producers that have all been closed.
+        environment.put("TWINLOG_OPTS", "-Dtwinlog.replay.wait.ms=1000");
         run("Failback");
         assertThat(Files.readAllLines(dir.resolve("lost.jsonl"))).hasSize(5);
         assertThat(sandbox.twinlog(WEST, "lost").path("replayed").asInt()).isEqualTo(5);
