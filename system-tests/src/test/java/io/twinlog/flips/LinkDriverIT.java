@@ -123,9 +123,19 @@ class LinkDriverIT {
 
         assertThat(sandbox.run(writer, "check").exitCode()).isEqualTo(1);
         assertRefused("than min.insync.replicas", writer, "switchover");
+        // Its copy of this record stays above the high watermark, so a failover could not open the partition.
+        on(standby).awaitAccepted();
+        soon().ignoreExceptions()
+                .until(() -> sandbox.twinlog(writer, "failover", "--dry-run")
+                        .path("pending")
+                        .toString()
+                        .contains(TOPIC));
 
         on(standby).setMinInSync(null);
-        soon().until(() -> sandbox.run(writer, "check").exitCode() == 0);
+        soon().until(() -> {
+            String found = sandbox.run(writer, "check").stdout();
+            return found.contains("problems") && !found.contains(Problem.TOO_FEW_REPLICAS);
+        });
     }
 
     @Test

@@ -345,17 +345,24 @@ final class Cutter {
                 continue;
             }
             long cut = keepBelow(link, leader, lineage);
-            positions.put(leader.id(), lineage.position(cut));
-            if (cut < lineage.end()) {
-                suffixes.add(leader.range(cut, lineage.end()));
-            }
+            List<AbortedTransaction> ended = new ArrayList<>();
             Map<Long, Long> open = Internals.abortedAcross(leader.log(), cut);
             for (var producer : leader.log().activeProducers()) {
                 long first = open.getOrDefault(producer.producerId(), producer.currentTxnStartOffset());
                 if (first >= 0 && first < cut) {
-                    aborted.add(leader.aborted(producer.producerId(), producer.producerEpoch(), first));
+                    ended.add(leader.aborted(producer.producerId(), producer.producerEpoch(), first));
                 }
             }
+            // The cut and its markers must pass the high watermark, which stands still below the minimum.
+            if (leader.partition().isUnderMinIsr()
+                    && (!ended.isEmpty() || leader.log().highWatermark() < cut)) {
+                continue;
+            }
+            positions.put(leader.id(), lineage.position(cut));
+            if (cut < lineage.end()) {
+                suffixes.add(leader.range(cut, lineage.end()));
+            }
+            aborted.addAll(ended);
         }
         return new Steps.Cut(new Positions(positions), aborted, suffixes);
     }

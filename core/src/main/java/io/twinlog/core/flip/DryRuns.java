@@ -18,7 +18,7 @@ final class DryRuns {
     private DryRuns() {}
 
     /** A switchover first catches up, so for it the cuts only show how far the standby is, and nothing is dropped. */
-    static CompletableFuture<Operator.Progress> promotion(Site site, Link link, Order order) {
+    static CompletableFuture<Operator.Progress> promotion(Site site, Link link, Contacts contacts, Order order) {
         boolean lossy = order.kind() == FlipReport.Kind.FAILOVER;
         Findings found = new Findings();
         Set<PartitionId> partitions = Rounds.partitions(site, link);
@@ -32,13 +32,19 @@ final class DryRuns {
                 .handle((all, someArePending) -> Done.DONE)
                 .thenCombine(found.readKeptUntil(site, link), (cut, read) -> cut)
                 .thenCombine(found.readGaps(site, link), (cut, read) -> {
-                    found.leaseEnds(site.loop.wallMillis());
+                    found.leaseEnds(site.loop.wallMillis() - sinceLeaseMs(link, contacts, order));
                     int generation = link.generation() + 1;
                     FlipReport report =
                             Reports.of(link, order, generation, true, lossy ? found : new Findings(), Map.of());
                     Cuts cuts = found.toCuts(generation, lossy, order.keepsTransactions(), false, partitions);
                     return done(Reports.withCuts(report, cuts, site.cluster.topics(link.name())));
                 });
+    }
+
+    /** 0 unless it is known to have ended. A writer that must be vouched for may grant its own. */
+    private static long sinceLeaseMs(Link link, Contacts contacts, Order order) {
+        Renewals last = link.state().mayFailOver() && !order.vouched() ? contacts.renewals() : null;
+        return last == null ? 0 : Math.max(0, -last.leftMs());
     }
 
     static CompletableFuture<Operator.Progress> rejoin(Site site, Link link, Order order, Link writer) {

@@ -62,7 +62,7 @@ final class FailoverOrder {
                         .thenCompose(
                                 allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
                         .thenCompose(allowed -> call.dryRun()
-                                ? DryRuns.promotion(site, link, allowed)
+                                ? DryRuns.promotion(site, link, contacts, allowed)
                                 : seal(pilot.times.checked(allowed))))
                 .thenCompose(progress -> progress);
     }
