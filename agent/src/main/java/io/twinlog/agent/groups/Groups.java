@@ -50,6 +50,7 @@ public final class Groups implements Component {
     private static final Duration RESET_PAUSE = Duration.ofSeconds(1);
     private static final Duration SAMPLE_PAUSE = Duration.ofMillis(500);
     private static final Duration RENEWAL_PAUSE = Duration.ofSeconds(1);
+    private static final Duration REVIEW_PAUSE = Duration.ofSeconds(1);
     private static final Duration HELD_PAUSE = Duration.ofSeconds(1);
     private static final Duration LEFTOVER_PAUSE = Duration.ofSeconds(15);
     private static final long RECONCILE_POLL_MILLIS = 10;
@@ -128,6 +129,14 @@ public final class Groups implements Component {
         // For a coordinator that was not loaded when its link was deleted.
         broker.threads().repeat("leftover-groups", LEFTOVER_PAUSE, () -> Leftovers.remove(broker));
         broker.threads().repeat("absent-members", RENEWAL_PAUSE, this::keepAbsentMembers);
+        RunningMembers running = new RunningMembers(broker);
+        broker.threads()
+                .repeat(
+                        "running-members",
+                        REVIEW_PAUSE,
+                        () -> running.review(keepers.values().stream()
+                                .map(Keeper::coordinator)
+                                .toList()));
         broker.threads().repeat("owed-resets", RESET_PAUSE, resets::expire);
         broker.threads().repeat("lost-starts", SAMPLE_PAUSE, lostStarts::sample);
         broker.threads().repeat("outdated-notes", LEFTOVER_PAUSE, this::sweepNotes);

@@ -1,0 +1,63 @@
+"""Members with "latest" run before the link is created, and have no offset in a quiet partition. Records for it cross later,
+and the writer dies while they are busy. Their successors must get those, and none from before."""
+
+import time
+
+from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import NewTopic
+
+from lib import QUIET, admin, attempt, main, missing, named, need, pair, read, until, write
+from polling import Polling, finish
+
+OFFSETS = "__consumer_offsets"
+
+
+def member(servers, protocol):
+    settings = {"client.id": protocol, "group.protocol": protocol, "enable.auto.commit": False}
+    return Polling(servers, protocol, lambda c: c.subscribe(["t"]), **settings, **{"enable.partition.eof": True})
+
+
+def await_starts(p, groups):
+    """A key ends with the note's name and the partition. If they never come, the skipped records tell."""
+    due = {f"start:t:{group}".encode() + (1).to_bytes(4, "big") for group in groups}
+    consumer = Consumer({"bootstrap.servers": p.east, "group.id": "probe", "enable.auto.commit": False, **QUIET})
+    partitions = consumer.list_topics(OFFSETS, 30).topics[OFFSETS].partitions
+    consumer.assign([TopicPartition(OFFSETS, index, -2) for index in partitions])
+    deadline = time.monotonic() + 30
+    while due and time.monotonic() < deadline:
+        for message in consumer.consume(1000, 0.2):
+            due = {end for end in due if not (message.key() or b"").endswith(end)}
+    consumer.close()
+
+
+def check():
+    with pair("--combined", "--no-link") as p:
+        east = admin(p.east)
+        east.create_topics([NewTopic("t", 2, 1)])["t"].result(30)
+        write(p.east, "t", ["old"], 1)
+        members = {protocol: member(p.east, protocol) for protocol in ("classic", "consumer")}
+        until(lambda: all(len(each.ended) == 2 for each in members.values()), "their positions", 120)
+        for each in members.values():
+            each.consumer.commit(offsets=[TopicPartition("t", 0, 0)], asynchronous=False)
+            each.hold()
+
+        clusters = p.layout["clusters"]
+        peers = ("--standby", clusters["west"]["peer"], "--witness", clusters["east"]["witness_url"])
+        p.command("link create", p.east, *peers, "--follow-listener", "CLIENTS")
+        until(lambda: attempt("check", "--bootstrap-server", p.west).returncode == 0, "west is ready", 120)
+        await_starts(p, members)
+        kept = named("kept", 0, 50)
+        write(p.east, "t", kept, 1)
+        until(lambda: read(p.west, "t", 1)[-1] == kept[-1], "the records on the standby")
+        p.settle()
+        p.fail_over()
+
+        members = {protocol: member(p.west, protocol) for protocol in members}
+        finish(p.west, "t", [each.seen for each in members.values()], 1)
+        wrong = {group: gone for group, each in members.items() if (gone := missing(kept, each.seen))}
+        need(not wrong, wrong)
+        need(all("old" not in each.seen for each in members.values()), "a member went back before its start")
+        return "no member skipped a record"
+
+
+main(check)
