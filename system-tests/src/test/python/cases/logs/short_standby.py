@@ -1,5 +1,6 @@
 """An old writer has rejoined and dropped its suffixes. While the new writer is dead, its logs come back short, or as they
-were before the rejoin. A failover must open none that lacks its mark, and bring no suffix back.
+were before the rejoin. A failover must open none that lacks its mark, and bring no suffix back, and `check`
+must say so first.
 
 `short` ends inside the range that it once quarantined. `unclean` does too, and has always allowed unclean elections.
 `old` and `idle` are from before the rejoin, and the new writer added nothing to `idle`.
@@ -46,6 +47,11 @@ def check():
             shutil.rmtree(f"{disk}/{topic}-0")
             shutil.copytree(f"{p.folder}/{topic}-0", f"{disk}/{topic}-0")
         p.act("start", "east/101")
+        until(
+            lambda: "copying-again" in attempt("check", "--bootstrap-server", p.east, "--json").stdout,
+            "check names them",
+            90,
+        )
         pending = json.loads(attempt("failover", "--bootstrap-server", p.east, "--json").stdout)["pending"]
         need(set(pending) >= {"short-0", "unclean-0", "old-0"}, f"the failover left only {pending} closed")
         write(p.east, "idle", ["after"])

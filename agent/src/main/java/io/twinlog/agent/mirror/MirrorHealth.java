@@ -25,9 +25,10 @@ final class MirrorHealth {
             PartitionLag lag = copy.lag();
             if (copy.shadow == null) {
                 report.lags().add(lag);
+                // Without a source, as after a restart while the writer is dead, it does not know that it is behind.
+                boolean mayLack = copy.isBehind() || copy.tap() == null;
                 if (copy.leader.leads()
-                        && ((copy.isBehind() && !marks.isHeld(link, copy.leader))
-                                || refills.isPartial(link, copy.leader))) {
+                        && ((mayLack && !marks.isHeld(link, copy.leader)) || refills.isPartial(link, copy.leader))) {
                     shortened.add(copy.leader.name().toString());
                 }
             } else {
@@ -63,7 +64,7 @@ final class MirrorHealth {
                             "copying-again",
                             true,
                             "A failover could not open " + summary(shortened) + ", which is being copied again.",
-                            "Wait for it to catch up."));
+                            "Wait for it to catch up, which needs the writer."));
         }
         List<String> held = troubles.get(Copy.Trouble.Kind.RESTORED);
         if (held != null) {
