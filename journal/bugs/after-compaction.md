@@ -27,10 +27,13 @@ would have given consumers false truncations. If the old leader was itself copie
 
 sim-2: a writer without a lease compacts nothing, whatever it was allowed before. And while a failover could put an earlier copy back, the standby allows no compaction.
 
+Seeds 3,000,000 to 3,019,999 then found one more, 3014407, which failed before these fixes too. The writer's hold had run out, and it compacted once more while the standby copied from nothing, before the
+standby's next word. The new gaps relied on records beyond where the copy counted as whole, and a failover opened it without a key. Now the alignment of such a copy begins the hold again (`Cleaning.awaitCopy`).
+
 ## Test
 
-`LogSimulationTest` runs the three seeds, and no longer excuses an old writer that compacts what had crossed.
+`LogSimulationTest` runs the four seeds, and no longer excuses an old writer that compacts what had crossed.
 
 ## Cost
 
-The writer does not compact a partition while it is copied again.
+The writer does not compact a partition while it is copied again, or while a copy that it has overtaken keeps trying to start.

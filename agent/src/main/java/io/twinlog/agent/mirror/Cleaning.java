@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -179,6 +180,16 @@ final class Cleaning {
                         replica,
                         new AllowCleaning(link.spec().id(), link.generation(), new Positions(below))),
                 broker.threads().workers()));
+    }
+
+    /** A copy from nothing takes the gaps that the log has now. More would rely on records beyond where it counts as whole. */
+    void awaitCopy(Link link, Leader source) {
+        PartitionId id = Stream.of(Shadow.values())
+                .filter(shadow -> shadow.sourceTopic().equals(source.name().topic()))
+                .map(shadow -> new PartitionId(shadow.pointId(), source.id().index()))
+                .findAny()
+                .orElse(source.id());
+        holds(link).byPartition().put(id, new Hold(0, System.nanoTime()));
     }
 
     /** Whether a failover may open the earlier copy in place of this one. */

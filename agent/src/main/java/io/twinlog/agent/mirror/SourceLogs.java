@@ -158,9 +158,12 @@ final class SourceLogs {
             }
             Position cut = cuts.map(made -> made.positions().get(wanted.id())).orElse(null);
             leader(wanted.id(), wanted.sourceEpoch())
-                    .ifPresent(leader -> leader.shared(
-                            () -> true,
-                            () -> logs.set(index, describe(leader, wanted, comparable, cleanedBelow, cut))));
+                    .ifPresent(leader -> leader.shared(() -> true, () -> {
+                        if (link.phase().writerSide() && wanted.end() <= cleanedBelow.applyAsLong(leader.log())) {
+                            broker.service(Mirror.class).cleaning.awaitCopy(link, leader);
+                        }
+                        logs.set(index, describe(leader, wanted, comparable, cleanedBelow, cut));
+                    }));
         }
         return new Described(
                 link.state(), logs, own.stamp(), Restores.stamp(view, link, link.generation() - 1), own.accepted());
