@@ -35,3 +35,4 @@ Left over: a kept member that lost its only commit, reads on for five minutes wi
 ## Cost
 
 A group that never commits reads its whole run again if a member dies with the region, or if it rebalances within five minutes of the failover. So does one that had stopped in the 15 s before.
+With an eager assignor a living member does so at each such rebalance (bgrp-2, found by a model testing the fix). Giving it the cut if its start is old was weighed and not built: a partition can be quiet for long before its first commit is lost, and that member would then skip.
