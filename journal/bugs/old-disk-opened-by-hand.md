@@ -1,6 +1,6 @@
 # An old disk that the operator opens keeps part of its dropped suffix
 
-IDs: none
+IDs: blog-1
 State: fixed
 Found by: a model following a tester's lead, a rejoin that had not ended after 200 s
 
@@ -20,11 +20,14 @@ A rejoin that waits while the partition is still closed is no bug: the cut is no
 Before a copy drops a suffix, its leader stores where the writer's history leaves that epoch (`DroppedSuffixes`). A short log that is opened by hand is cut there. That is a fact about the writer's
 log, so it also holds for a copy that went to quarantine whole and was copied again. No cut falls inside a batch.
 
+The first version applied the note to any short log. After a second election had brought those records back, it cut 510 good records off (blog-1, found by a model testing the fix). A log with a later
+epoch is now spared. One whose lost tail reaches back into the records that returned is still cut at their start, and they go to quarantine.
+
 The note lasts for its generation. A disk from before an earlier rejoin, or from before one that 0.3.0 made, is still cut only at its mark.
 
 ## Test
 
-`cases/flips/old_disk_opened_by_hand.py`, which was an expected failure before.
+`cases/flips/old_disk_opened_by_hand.py`, which was an expected failure before, and `DroppedSuffixesTest`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ final class DroppedSuffixes {
 
     private final Broker broker;
 
-    /** @param ends from each offset on, the writer has no record of that epoch or an earlier one */
+    /** @param ends from each offset on, the writer then had no record of that epoch or an earlier one */
     record Stored(int generation, Positions ends) {}
 
     DroppedSuffixes(Broker broker) {
@@ -57,10 +57,15 @@ final class DroppedSuffixes {
                 .flatMap(name -> view.attachment(link.name(), name, Stored.class).stream())
                 .map(stored -> stored.ends().get(id))
                 .filter(Objects::nonNull)
-                .filter(end -> end.offset() < own.endOf(end.leaderEpoch()))
+                .filter(end -> isStillIn(own, end))
                 .mapToLong(Position::offset)
                 .min()
                 .orElse(own.end());
+    }
+
+    /** A log with a later epoch has followed the writer since, whose next election may have brought those records back. */
+    static boolean isStillIn(Lineage own, Position suffix) {
+        return suffix.offset() < own.end() && own.position(own.end()).leaderEpoch() <= suffix.leaderEpoch();
     }
 
     /** Blocks. The driver removes those of generations that no partition waits to cut. */
