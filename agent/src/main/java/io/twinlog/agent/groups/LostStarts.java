@@ -17,8 +17,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsImage;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds where a member began whose {@link Start} had not crossed, by this broker's {@link EarlierEnds}. Nothing is durable. */
@@ -89,10 +90,12 @@ final class LostStarts {
 
     private Ends read(LinkView view, Link link) {
         Map<PartitionId, Long> stable = new HashMap<>();
-        for (UnifiedLog log : broker.server().logManager().allLogs()) {
-            Link its = view.linkOfTopic(log.topicPartition().topic());
-            if (its != null && its.name().equals(link.name()) && !log.isFuture()) {
-                stable.put(LinkView.id(log), log.lastStableOffset());
+        for (TopicImage topic : view.topics(link)) {
+            for (int index : topic.partitions().keySet()) {
+                var log = broker.server().replicaManager().localLog(new TopicPartition(topic.name(), index));
+                if (log.isDefined()) {
+                    stable.put(LinkView.id(log.get()), log.get().lastStableOffset());
+                }
             }
         }
         return new Ends(System.currentTimeMillis(), view.image().topics(), stable);
