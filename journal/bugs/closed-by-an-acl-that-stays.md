@@ -1,6 +1,6 @@
 # A topic that only staying ACLs closed was open on the standby
 
-IDs: op2-1
+IDs: op2-1, bperm-1
 State: fixed
 Found by: a model testing the operator's tools
 
@@ -15,6 +15,8 @@ Kafka closes a name that has any ACL. The standby never learnt of those that do 
 ## Fix
 
 Beside each such ACL the writer adds a denial for a user that does not exist, and denials cross (`Placeholders`).
+
+At first it did so for wildcards and prefixes of transactional IDs too. Nothing narrows those, so a model testing the fix saw the standby's own producers die (bperm-1). They now get none.
 
 Two other ways were thought through, and not built. A failing `check` would have left the topic open. A list of closed names for the standby's authorizer would have ended with the link, or with the agent.
 

@@ -1,6 +1,6 @@
 # Connections kept the old login after a rotation
 
-IDs: op2-2
+IDs: op2-2, bperm-2
 State: fixed
 Found by: a model testing the operator's tools
 
@@ -14,7 +14,9 @@ A connection keeps the login with which it was made. A refusal is an ordinary an
 
 ## Fix
 
-Each connection notes the version of its settings and key store. It is given up once a connection with a later version has had an answer (`Credentials`). Brokers already try a new connection every five seconds.
+Each connection notes the version of its settings and key store. It is given up once a later version has worked at every broker of the other cluster that is up, with the rights to mirror (`Credentials`, `FreshConnections`).
+
+At first any answer counted as proof. A model testing that fix stopped mirroring with a login that lacked its ACLs (bperm-2).
 
 To close connections at the change itself would have stopped mirroring for a mistyped password. To close them at a refusal would have left a pause.
 
@@ -24,4 +26,4 @@ To close connections at the change itself would have stopped mirroring for a mis
 
 ## Cost
 
-Each change of `peer.*` makes the feeds connect and align again. A new login that works, but lacks its ACLs, now stops mirroring within seconds, and not at the next reconnection.
+Each change of `peer.*` makes the feeds connect and align again.

@@ -34,6 +34,7 @@ def check():
             keys.root[cluster].delete_acls([wide])[wide].result(30)
             for name in ("eu.pay", "eu.left", "__consumer_offsets", "__transaction_state"):
                 keys.grant(cluster, "twinlog", "TOPIC", name, "READ")
+        keys.grant("east", "local-app", "TRANSACTIONAL_ID", "own-", "WRITE", pattern="PREFIXED")
         keys.set_password("west", "local-app", PASSWORD)
         keys.set_password("east", "etl", PASSWORD)
         everything = ("--topics", ".*", "--exclude-topics", "west-.*")
@@ -48,6 +49,8 @@ def check():
             until(lambda: not reads(keys, "west", "etl", "eu.audit"), "it is closed", 20)
         except Short:
             wrong.append("a topic that the writer has closed is open to everyone on the standby")
+        if "DENY DESCRIBE TRANSACTIONAL_ID own-" in keys.grants("west", PLACEHOLDER):
+            wrong.append("the standby's own transactional IDs are closed")
         keys.grant("west", "twinlog", "TOPIC", "eu.audit", "READ")
         keys.grant("east", "etl", "TOPIC", "*", "READ")
         crossed(keys, "etl")

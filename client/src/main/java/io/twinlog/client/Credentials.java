@@ -10,32 +10,34 @@ import org.apache.kafka.common.config.SslConfigs;
  * The settings with which a connection was made. It keeps that login for life, and the user may be about to go. So it is
  * given up once newer settings have been seen to work, and not before, since those may be wrong.
  *
- * @param answered the highest version with which any connection has had an answer
+ * @param confirmed the highest version that is known to work; the first needs no trial
  */
-record Credentials(long version, AtomicLong answered) {
+public record Credentials(long version, AtomicLong confirmed) {
     static final Credentials UNCHANGING = new Credentials(0, new AtomicLong());
 
-    void noteAnswer() {
-        if (answered.get() < version) {
-            answered.accumulateAndGet(version, Math::max);
-        }
+    public boolean areOnTrial() {
+        return confirmed.get() < version;
+    }
+
+    public void confirm() {
+        confirmed.accumulateAndGet(version, Math::max);
     }
 
     boolean areSuperseded() {
-        return answered.get() > version;
+        return confirmed.get() > version;
     }
 
     /** Numbers a dialer's settings as they change. */
     static final class Versions {
         private List<?> last = List.of();
-        private Credentials current = new Credentials(0, new AtomicLong());
+        private Credentials current = new Credentials(0, new AtomicLong(1));
 
         synchronized Credentials of(Map<?, ?> settings) {
             Object keyStore = settings.get(SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG);
             List<?> now = List.of(settings, keyStore == null ? 0L : new File(keyStore.toString()).lastModified());
             if (!now.equals(last)) {
                 last = now;
-                current = new Credentials(current.version + 1, current.answered);
+                current = new Credentials(current.version + 1, current.confirmed);
             }
             return current;
         }

@@ -20,18 +20,30 @@ import org.apache.kafka.common.utils.internals.LogContext;
 public interface Dialer {
     ChannelBuilder channelBuilder();
 
+    /** Those of the next connection. */
+    default Credentials credentials() {
+        return Credentials.UNCHANGING;
+    }
+
     /** From a Kafka client's settings. */
     static Dialer of(Supplier<? extends Map<?, ?>> settings) {
         AtomicReference<ChannelBuilder> lastClosed = new AtomicReference<>();
         Credentials.Versions versions = new Credentials.Versions();
-        return () -> {
-            Map<Object, Object> all = new HashMap<>(settings.get());
-            all.putIfAbsent(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "unused:1");
-            AdminClientConfig config = new AdminClientConfig(all, false) {};
-            checkLogin(config);
-            Credentials credentials = versions.of(all);
-            return new KeptLogin(
-                    ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()), credentials, lastClosed);
+        return new Dialer() {
+            @Override
+            public ChannelBuilder channelBuilder() {
+                Map<Object, Object> all = new HashMap<>(settings.get());
+                all.putIfAbsent(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "unused:1");
+                AdminClientConfig config = new AdminClientConfig(all, false) {};
+                checkLogin(config);
+                return new KeptLogin(
+                        ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()), lastClosed);
+            }
+
+            @Override
+            public Credentials credentials() {
+                return versions.of(settings.get());
+            }
         };
     }
 

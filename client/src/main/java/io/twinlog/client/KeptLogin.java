@@ -12,8 +12,7 @@ import org.apache.kafka.common.network.KafkaChannel;
  * A channel builder that stays open until the next one closes. Kafka forgets a login with its last builder, so each
  * attempt to reach a dead cluster would otherwise fetch a new OAuth token or Kerberos ticket.
  */
-record KeptLogin(ChannelBuilder builder, Credentials credentials, AtomicReference<ChannelBuilder> lastClosed)
-        implements ChannelBuilder {
+record KeptLogin(ChannelBuilder builder, AtomicReference<ChannelBuilder> lastClosed) implements ChannelBuilder {
     @Override
     public void configure(Map<String, ?> settings) {
         builder.configure(settings);

@@ -41,18 +41,18 @@ class ConnectionsTest {
     }
 
     @Test
-    void givesAConnectionUpOnlyOnceNewerSettingsHaveHadAnAnswer() throws Exception {
+    void givesAConnectionUpOnlyOnceNewerSettingsAreConfirmed() throws Exception {
         AtomicReference<String> name = new AtomicReference<>("first");
         try (FakeBroker broker = new FakeBroker();
                 FakeBroker other = new FakeBroker();
                 Connections connections = new Connections(Dialer.of(() -> Map.of("client.id", name.get())))) {
             ask(connections, broker);
             name.set("second");
-            connections.dialer().channelBuilder().close();
+            ask(connections, other);
             ask(connections, broker);
             assertThat(broker.accepted).hasSize(1);
 
-            ask(connections, other);
+            connections.dialer().credentials().confirm();
             ask(connections, broker);
             ask(connections, broker);
 

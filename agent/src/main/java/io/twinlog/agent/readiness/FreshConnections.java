@@ -3,16 +3,22 @@ package io.twinlog.agent.readiness;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
+import io.twinlog.client.Carrier;
+import io.twinlog.client.Connections;
+import io.twinlog.client.Credentials;
+import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.Names;
 import io.twinlog.witness.WitnessProbe;
 import java.security.cert.Certificate;
 import java.time.Duration;
@@ -69,13 +75,34 @@ final class FreshConnections {
     Outcome tryAll(LinkSpec link) {
         List<Certificate> presented = new ArrayList<>();
         CompletableFuture<Optional<Problem>> witness = aside(() -> tryWitness(link, presented));
-        List<CompletableFuture<Optional<Problem>>> tries = new ArrayList<>(List.of(witness));
-        due(link).forEach(other -> tries.add(aside(() -> tryBroker(link, other))));
-        return new Outcome(
-                Futures.await(Futures.all(tries)).stream()
-                        .flatMap(Optional::stream)
-                        .toList(),
-                presented);
+        Credentials login = dialer().credentials();
+        boolean onTrial = login.areOnTrial();
+        List<CompletableFuture<Optional<Problem>>> tries = due(link, onTrial).stream()
+                .map(other -> aside(() -> tryBroker(link, other, onTrial)))
+                .toList();
+        List<Problem> problems = new ArrayList<>();
+        Futures.await(Futures.all(tries)).forEach(problem -> problem.ifPresent(problems::add));
+        if (!tries.isEmpty() && problems.isEmpty()) {
+            login.confirm();
+        }
+        Futures.await(witness).ifPresent(problems::add);
+        return new Outcome(problems, presented);
+    }
+
+    private Dialer dialer() {
+        return broker.network().peerConnections().dialer();
+    }
+
+    /** A new login ends the old one's connections, so it must first have the old one's rights. */
+    private void tryRights(Endpoint address, LinkSpec link) {
+        var call = new WayBack.TryReading(link.name());
+        try (Connections fresh = new Connections(dialer())) {
+            WayBack.Unreadable answer = Carrier.send(fresh, address, Envelope.of(call, TIMEOUT, link.peerClusterId()))
+                    .open(call);
+            if (!answer.topics().isEmpty()) {
+                throw new Refusal(answer.principal() + " may not read " + Names.some(answer.topics()));
+            }
+        }
     }
 
     private <T> CompletableFuture<T> aside(Supplier<T> work) {
@@ -83,7 +110,7 @@ final class FreshConnections {
     }
 
     /** The driver tries every address. The others take them in turn, which shows a stale login of their own. */
-    private List<DescribeClusterBroker> due(LinkSpec link) {
+    private List<DescribeClusterBroker> due(LinkSpec link, boolean everyAddress) {
         List<DescribeClusterBroker> all;
         try {
             all = List.copyOf(broker.network()
@@ -99,19 +126,22 @@ final class FreshConnections {
         }
         int next = ++turn;
         return all.stream()
-                .filter(other -> broker.isDriver()
+                .filter(other -> everyAddress
+                        || broker.isDriver()
                         || failing.contains(address(other))
                         || other.equals(all.get(Math.floorMod(next, all.size()))))
                 .toList();
     }
 
-    private Optional<Problem> tryBroker(LinkSpec link, DescribeClusterBroker other) {
+    private Optional<Problem> tryBroker(LinkSpec link, DescribeClusterBroker other, boolean onTrial) {
         Endpoint address = address(other);
         Optional<String> failure = hiddenFailure(
                 () -> {
-                    try (KafkaConnection connection = KafkaConnection.open(
-                            address, broker.network().peerConnections().dialer(), TIMEOUT)) {
+                    try (KafkaConnection connection = KafkaConnection.open(address, dialer(), TIMEOUT)) {
                         describe(connection, link);
+                    }
+                    if (onTrial) {
+                        tryRights(address, link);
                     }
                 },
                 () -> broker.network().await(Address.peer(link), new GreetBroker(other.brokerId()), TIMEOUT));

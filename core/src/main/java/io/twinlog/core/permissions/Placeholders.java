@@ -20,6 +20,8 @@ public final class Placeholders {
                 .filter(own -> own.kind() == AccessEntry.Kind.ACL
                         && own.exists()
                         && !own.stamp().narrowed()
+                        // Nothing would keep one for many transactional IDs from closing the standby's own.
+                        && (own.entry().prefix() == null || own.entry().spans())
                         && plan.covering(own.entry()).isEmpty())
                 .map(own -> beside(own.key()))
                 .distinct()
