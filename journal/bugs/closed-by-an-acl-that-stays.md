@@ -1,7 +1,7 @@
 # A topic that only staying ACLs closed was open on the standby
 
-IDs: op2-1, bperm-1
-State: fixed
+IDs: op2-1, bperm-1, bperm-3
+State: fixed; open for a wildcard or prefix of transactional IDs, or one that spans links in both directions
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -17,12 +17,13 @@ Kafka closes a name that has any ACL. The standby never learnt of those that do 
 Beside each such ACL the writer adds a denial for a user that does not exist, and denials cross (`Placeholders`).
 
 At first it did so for wildcards and prefixes of transactional IDs too. Nothing narrows those, so a model testing the fix saw the standby's own producers die (bperm-1). They now get none.
+Nor does an ACL that reaches a link which the other cluster writes: its placeholder closed that link's topics on their writer, and stopped their mirroring (bperm-3).
 
 Two other ways were thought through, and not built. A failing `check` would have left the topic open. A list of closed names for the standby's authorizer would have ended with the link, or with the agent.
 
 ## Test
 
-`cases/permissions/wide_grants_and_own_topics.py`.
+`cases/permissions/wide_grants_and_own_topics.py`, and `PlaceholdersTest`, which also shows the two that get none.
 
 ## Cost
 

@@ -40,5 +40,5 @@ The client's log shows two ways. It had learnt the standby's real ID, and the an
 
 ## Cost
 
-librdkafka forgets the spares at each look-up without topics, until its next one with topics. If the writer dies in between, it finds the standby through `bootstrap.servers`.
+After a silent region's failover, librdkafka's admin calls followed in 19 to 28 s, against 0 to 10 s before, in one run each. librdkafka forgets the spares at each look-up without topics, until its next one with topics. If the writer dies in between, it finds the standby through `bootstrap.servers`.
 A member that starts at the standby over SASL joins up to 6 s later, and may not see a partition that is newer than the cut until its next refresh.

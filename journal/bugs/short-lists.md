@@ -1,6 +1,6 @@
 # Lists of groups and transactions were short, with no error
 
-IDs: cli2-2
+IDs: cli2-2, bperm-4
 State: fixed
 Found by: a model testing clients and connectors
 
@@ -17,7 +17,7 @@ A broker that did not write answered with an empty share, as the writer's broker
 Only a standby that has served nobody for five seconds gives an empty share, and only to a client that is told of both clusters (`Listings`). Others get `NOT_COORDINATOR`.
 librdkafka lists from old metadata, so a connection on which it was served is closed.
 
-The tester also saw `listTransactions` throw "Unexpected key set". By the client's source it does so whenever a broker hangs up on that call. That was not run on stock Kafka.
+The tester's control gave one short list of groups at a broker's restart too, which was not traced. The tester also saw `listTransactions` throw "Unexpected key set". By the client's source it does so whenever a broker hangs up on that call. That was not run on stock Kafka.
 
 ## Test
 
@@ -25,4 +25,4 @@ The tester also saw `listTransactions` throw "Unexpected key set". By the client
 
 ## Cost
 
-A list can fail for five seconds after a flip.
+A list can fail for five seconds after a flip, and so does librdkafka's first one, however late. A list of Java 3.9 that is under way when the standby falls silent times out. A model testing the fix saw both (bperm-4).

@@ -25,8 +25,7 @@ public final class Placeholders {
                         && plan.covering(own.entry()).isEmpty())
                 .map(own -> beside(own.key()))
                 .distinct()
-                .filter(denial ->
-                        plan.covering(denial).stream().map(Link::state).anyMatch(state -> state.inOffice()))
+                .filter(denial -> areAllWritten(plan.covering(denial)))
                 .map(denial -> local.getOrDefault(
                         denial.fingerprint(), Permission.of(denial, Stamp.NONE).with(null, Stamp.NONE)))
                 .filter(denial -> !denial.exists())
@@ -36,6 +35,12 @@ public final class Placeholders {
                     return new Update(before.changed(), denial.with("", added), true);
                 })
                 .toList();
+    }
+
+    /** A wide one applies to the names of every link, and must not close any on their own writer. */
+    private static boolean areAllWritten(List<Link> covering) {
+        return !covering.isEmpty()
+                && covering.stream().allMatch(link -> link.state().inOffice());
     }
 
     private static AccessEntry beside(List<String> acl) {

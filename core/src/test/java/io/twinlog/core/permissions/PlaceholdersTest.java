@@ -1,0 +1,50 @@
+package io.twinlog.core.permissions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.sync.AccessEntry.Kind;
+import io.twinlog.core.sync.Fixtures;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlaceholdersTest {
+    private static final String STAYING = "User:twinlog";
+
+    @ParameterizedTest
+    @CsvSource({
+        "TOPIC, LITERAL, us.pay, 1",
+        "TOPIC, PREFIXED, us., 1",
+        "TOPIC, LITERAL, eu.pay, 0",
+        "TOPIC, LITERAL, *, 0",
+        "TOPIC, LITERAL, unlinked, 0",
+        "TRANSACTIONAL_ID, LITERAL, *, 0"
+    })
+    void closesNoNameThatTheOtherClusterWrites(String type, String pattern, String name, int expected) {
+        var plan = new MergePlan(
+                List.of(link("eu", Phase.FOLLOWING), link("us", Phase.WRITING)),
+                Set.of(STAYING),
+                Set.of("eu"),
+                Set.of());
+        var grant =
+                new Permission(Kind.ACL, List.of(STAYING, "ALLOW", "ALL", type, pattern, name, "*"), "", Stamp.NONE);
+
+        assertThat(Placeholders.missing(plan, Map.of(grant.entry().fingerprint(), grant), "west", 1))
+                .hasSize(expected);
+    }
+
+    private static Link link(String name, Phase phase) {
+        NameFilter names = new NameFilter(List.of(name + "\\..*"), List.of());
+        return Fixtures.link(
+                new LinkSpec(
+                        name, new UUID(0, 0), "east", List.of(), "", names, names, NameFilter.ALL, List.of(), 0, false),
+                phase);
+    }
+}
