@@ -10,7 +10,7 @@ The writer's region was frozen and failed over. With the manual's settings, `des
 
 ## Cause
 
-Not traced, nor tried on stock Kafka. By its source, the client waits for the broker that it last knew as the controller, and asks nobody else meanwhile.
+Not traced, nor tried on stock Kafka. With one broker a side the client followed, in 3 of 3 runs. By its source, the client waits for the broker that it last knew as the controller, and asks nobody else meanwhile.
 
 ## Fix
 

@@ -22,11 +22,13 @@ def cluster_id(client, seconds):
 
 
 def check():
-    with pair("--combined") as p:
+    with pair("--combined", brokers=3) as p:
         p.settle()
         client, direct = AdminClient({"bootstrap.servers": p.clients, **QUIET, **SETTINGS}), admin(p.west)
         west = direct.list_topics(timeout=30).cluster_id
         need(cluster_id(client, 30) not in (None, west), "inconclusive: the client is not at the writer")
+        client.list_consumer_groups(request_timeout=20).result(30)
+        time.sleep(2)
         p.act("pause", "east")
         end = time.monotonic() + 60
         p.command("failover", p.west)
