@@ -2,13 +2,14 @@
 
 1. A topic had grown, so the rejoin copies it again. Nothing is unknown, and version 1 transactions can be replayed.
 2. The old writer had deleted records that never crossed, among them half of a transaction, which no replay may write,
-   and those of a topic that never crossed.
+   those of a topic that never crossed, and the start of a transaction that was open at the cut.
 3. The old writer comes back from a backup that ends below the writer's log start.
 """
 
 import os
 import time
 
+from confluent_kafka import Producer
 from confluent_kafka.admin import NewPartitions, NewTopic
 
 from books import (
@@ -24,7 +25,7 @@ from books import (
     transact,
     values,
 )
-from lib import admin, main, named, need, pair, until, write
+from lib import QUIET, admin, main, named, need, pair, until, write
 
 
 def check():
@@ -39,6 +40,7 @@ def check():
 
         create(p, "audit", settings={"segment.ms": "500"})
         create(p, "pay")
+        create(p, "debits")
         write(p.east, "audit", named("a", 0, 10))
         settle(p, "west")
         stop_mirroring(p, "east")
@@ -52,8 +54,21 @@ def check():
         if done != (0, {"replayed": 1}):
             wrong.append(f"a grown topic: the replay gives {done}")
 
+        slow = Producer(
+            {"bootstrap.servers": p.west, "transactional.id": "slow", "transaction.timeout.ms": 600_000, **QUIET}
+        )
+        slow.init_transactions(60)
+        slow.begin_transaction()
+        slow.produce("debits", "debit")
+        need(slow.flush(60) == 0, "inconclusive: the debit was not written")
+        copy = p.layout["clusters"]["east"]["brokers"][0]["dir"] + f"/data/debits-0/{0:020}.log"
+        until(lambda: os.path.getsize(copy), "the debit on the standby")
         settle(p, "east")
         stop_mirroring(p, "west")
+        delete_records(p.west, "debits")
+        slow.produce("pay", "credit")
+        slow.commit_transaction(60)
+        del slow
         west = admin(p.west)
         west.create_topics([NewTopic("fresh", 1, 1)])["fresh"].result(30)
         write(p.west, "fresh", named("f", 0, 10))
@@ -70,9 +85,10 @@ def check():
         p.act("stop", "west")
         p.command("failover", p.east)
         come_back(p, "west")
-        expect("deleted records", "east", 3, "had deleted or compacted records that never crossed (in 2 partitions")
+        expect("deleted records", "east", 4, "had deleted or compacted records that never crossed (in 2 partitions")
+        expect("a deleted start", "east", 4, "before the cut of debits-0")
         done = replay(p, "west", "east", "--topic", "pay", "--transactions", "committed")
-        if done != (1, {"replayed": 1, "not_whole": 1}):
+        if done != (1, {"replayed": 1, "not_whole": 2}):
             wrong.append(f"half of a transaction: the replay gives {done}")
 
         settle(p, "west")

@@ -1,10 +1,12 @@
 package io.twinlog.cli.quarantine;
 
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -27,6 +29,25 @@ final class Histories {
     private Optional<Event> failover(Saved saved) {
         return flip(saved.link(), FlipReport.Kind.FAILOVER, saved.generation())
                 .filter(event -> saved.transactions() != null);
+    }
+
+    /**
+     * The producers whose committed transaction began before what was saved of it. A deletion leaves the old writer no trace of
+     * that, but the failover's report has where each transaction began that was open at the cut.
+     *
+     * @param committedFrom see {@link RangeReader#committedFrom}
+     */
+    List<Long> beheaded(Saved saved, Map<Long, Long> committedFrom) {
+        return committedFrom.isEmpty()
+                ? List.of()
+                : failover(saved).map(Event::report).stream()
+                        .flatMap(report -> report.abortedTransactions().stream())
+                        .filter(open -> open.partition() == saved.range().partition()
+                                && open.topic().equals(saved.range().topic())
+                                && open.firstOffset() >= 0
+                                && open.firstOffset() < committedFrom.getOrDefault(open.producerId(), -1L))
+                        .map(AbortedTransaction::producerId)
+                        .toList();
     }
 
     /** A time by which its producers had sent all of it. */

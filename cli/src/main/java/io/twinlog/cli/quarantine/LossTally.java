@@ -31,6 +31,7 @@ final class LossTally {
     private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
     private final Set<String> undecided = new TreeSet<>();
     private final Set<String> doubtful = new TreeSet<>();
+    private final Set<String> lackingParts = new TreeSet<>();
     private long uncommitted;
 
     private static final class Sender {
@@ -101,6 +102,10 @@ final class LossTally {
         return true;
     }
 
+    void lacksPartsIn(TopicPartition partition) {
+        lackingParts.add(partition.toString());
+    }
+
     private boolean mayHaveCommitted(long producer) {
         return failover.holders().stream()
                 .map(holder -> holder.producer(failover.link(), failover.generation(), producer))
@@ -111,6 +116,10 @@ final class LossTally {
         List<String> unknown = new ArrayList<>(failover.unknown());
         undecided.forEach(
                 sender -> unknown.add("records of " + sender + " that the export calls open may have committed"));
+        if (!lackingParts.isEmpty()) {
+            unknown.add("the old writer had deleted what lost transactions wrote before the cut of "
+                    + Names.some(lackingParts));
+        }
         long doubts = fates.getOrDefault(Fate.DOUBTFUL, 0L);
         if (doubts > 0) {
             unknown.add(("it leaves out %s of %s, since the writer's log does not show whether they were resent or"

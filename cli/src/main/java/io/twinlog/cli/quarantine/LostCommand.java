@@ -96,6 +96,11 @@ public final class LostCommand extends ClusterCommand {
                     .toList();
             Set<Name> counted = new HashSet<>();
             for (RangeReplay range : fates.judge(all).ranges()) {
+                if (!fates.histories
+                        .beheaded(range.saved, range.reader.committedFrom())
+                        .isEmpty()) {
+                    tally.lacksPartsIn(RangeReplay.target(range.saved));
+                }
                 boolean alone = ranges.getOrDefault(RangeReplay.target(range.saved), List.of())
                                 .size()
                         == 1;

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LostTransactions {
     private final Map<Key, Unit> units = new LinkedHashMap<>();
     private final Set<Long> expired = new HashSet<>();
+    private final Map<Saved, Map<Long, Long>> committedFrom = new IdentityHashMap<>();
 
     /** By producer ID and then topic-partition, the epoch of its last marker there. */
     private final Map<Long, Map<String, Integer>> lastMarkers = new HashMap<>();
@@ -70,6 +71,7 @@ final class LostTransactions {
         if (saved.transactions() != null) {
             expired.addAll(saved.transactions().expired());
         }
+        committedFrom.put(saved, range.committedFrom());
         range.forEachBatch(batch -> {
             largestBatch = Math.max(largestBatch, batch.sizeInBytes());
             if (batch.compressionType() != CompressionType.NONE && batch.sizeInBytes() > largestCompressed) {
@@ -96,6 +98,11 @@ final class LostTransactions {
                 unit.bytes += record.bytes();
             });
         });
+    }
+
+    /** Once the ranges are read, and the other cluster's history. */
+    void compareWith(Histories histories) {
+        committedFrom.forEach((saved, starts) -> expired.addAll(histories.beheaded(saved, starts)));
     }
 
     private void noteMarker(Saved saved, long producer, int epoch) {
@@ -141,16 +148,16 @@ final class LostTransactions {
             return Optional.of("a range with records of its producer was purged");
         }
         if (expired.contains(producer)) {
-            return Optional.of("retention had removed records of its producer before they were saved");
+            return Optional.of("retention or a deletion had removed records of its producer before they were saved");
         }
-        return tear(unit, holder.hasAllMarkers(unit.key.link(), unit.key.generation()))
-                .or(() -> unit.key.outcome().equals(LostRecord.OPEN)
+        boolean hasAllMarkers = holder.hasAllMarkers(unit.key.link(), unit.key.generation());
+        Quarantined.Producer known = holder.producer(unit.key.link(), unit.key.generation(), producer);
+        // Its ID has expired since. The list of its partitions is needed only to tell what else was taken.
+        boolean needsNoList = known == null && hasAllMarkers && deletedFrom.isEmpty();
+        return tear(unit, hasAllMarkers)
+                .or(() -> unit.key.outcome().equals(LostRecord.OPEN) || needsNoList
                         ? Optional.empty()
-                        : lostTail(
-                                unit,
-                                holder.producer(unit.key.link(), unit.key.generation(), producer),
-                                holder.lostTails(unit.key.link(), unit.key.generation()),
-                                deletedFrom));
+                        : lostTail(unit, known, holder.lostTails(unit.key.link(), unit.key.generation()), deletedFrom));
     }
 
     /** Whether records without a marker and records with one may be of the same transaction. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -32,6 +33,7 @@ final class RangeReader {
     private final LongFunction<byte[]> pieces;
     private final Map<Long, String> names;
     private final Map<Long, Integer> lastCommitted;
+    private final Map<Long, Long> firstOffsets = new HashMap<>();
     private @Nullable Map<Long, NavigableMap<Long, End>> markers;
 
     /**
@@ -130,11 +132,28 @@ final class RangeReader {
         return decided ? new End(LostRecord.COMMITTED, null, batch.producerEpoch() + 1) : End.NONE;
     }
 
+    /** For each producer whose first transaction here committed, the first offset that an old writer saved of it. */
+    Map<Long, Long> committedFrom() {
+        Map<Long, Long> starts = new HashMap<>();
+        for (long producer : saved.transactions() == null
+                ? Set.<Long>of()
+                : saved.transactions().committers()) {
+            Map.Entry<Long, End> first = markersOf(producer).firstEntry();
+            if (first != null && first.getValue().outcome().equals(LostRecord.COMMITTED)) {
+                starts.put(producer, firstOffsets.getOrDefault(producer, first.getKey()));
+            }
+        }
+        return starts;
+    }
+
     /** An outcome comes after its records, so a range with transactions is read twice rather than held in memory. */
     private NavigableMap<Long, End> markersOf(long producerId) {
         if (markers == null) {
             Map<Long, NavigableMap<Long, End>> found = new HashMap<>();
             forEachBatch(batch -> {
+                if (batch.isTransactional()) {
+                    firstOffsets.putIfAbsent(batch.producerId(), batch.baseOffset());
+                }
                 for (Record record : batch.isControlBatch() ? batch : List.<Record>of()) {
                     String outcome = ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT
                             ? LostRecord.COMMITTED

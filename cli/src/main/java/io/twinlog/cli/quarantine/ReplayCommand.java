@@ -210,6 +210,7 @@ final class ReplayCommand extends ClusterCommand {
                 }
             }
             peers.forEach(peer -> learn(fates, peer));
+            survey.compareWith(fates.histories);
             Replayer replayer = new Replayer(holder, target, fates, output);
             replayer.replayRecords(
                     ranges,
