@@ -19,7 +19,7 @@ The list only tells what a power failure or a deletion took. If the rejoin noted
 
 ## Test
 
-The tester's script, by hand. The suite has none, since it would need a sandbox of its own.
+`system-tests/by-hand/late_rejoin.py`. The suite does not run it, since it needs a sandbox of its own.
 
 ## Cost
 
