@@ -32,6 +32,7 @@ Left out: writes with `acks=1`, and a failover after a replay, which `cases/repl
 | Fixed, after the changes below | 7105 | Passed |
 | Fixed, at a load of up to 250 | 8201 | **Failed** `open-transaction-goes-on` twice, and no rule on records. See below |
 | Fixed, at a load of up to 360 | 8202 | Passed: 8,225 records lost, listed and replayed |
+| Fixed | 8203 | Passed: 8,548 records lost, listed and replayed |
 
 No run showed 0.3.0's [overtaking batches](overtaking-batches.md).
 
