@@ -7,20 +7,23 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.core.ConditionFactory;
 
@@ -59,20 +62,34 @@ record Writes(Sandbox sandbox, String cluster, String topic) {
         }
     }
 
-    /** Its end is read before any write, since an attempt may be stored and not acknowledged. */
+    /**
+     * The first write here is stored just after that offset. It may be an attempt that was not acknowledged, so the log is
+     * read: from there to the acknowledged one, every offset must hold an attempt of this call.
+     */
     void assertGoesOnAfter(long last) {
-        TopicPartition first = new TopicPartition(topic, 0);
-        try (Admin admin =
-                Admin.create(sandbox.clientSettings(sandbox.cluster(cluster).direct()))) {
-            soon().ignoreExceptions()
-                    .until(
-                            () -> admin.listOffsets(Map.of(first, OffsetSpec.latest()))
-                                    .partitionResult(first)
-                                    .get()
-                                    .offset(),
-                            end -> end == last + 1);
+        String value = UUID.randomUUID().toString();
+        long accepted;
+        try (KafkaProducer<String, String> producer = producer()) {
+            accepted = soon().until(() -> attempt(producer, value), offset -> offset != REFUSED);
         }
-        assertThat(awaitAccepted()).isGreaterThan(last);
+        assertThat(accepted).isGreaterThan(last);
+
+        TopicPartition first = new TopicPartition(topic, 0);
+        Map<Long, String> stored = new HashMap<>();
+        try (var consumer = new KafkaConsumer<>(
+                sandbox.clientSettings(sandbox.cluster(cluster).direct()),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.assign(List.of(first));
+            consumer.seek(first, last + 1);
+            soon().until(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> stored.put(record.offset(), record.value()));
+                return stored.containsKey(accepted);
+            });
+        }
+        for (long offset = last + 1; offset <= accepted; offset++) {
+            assertThat(stored).containsEntry(offset, value);
+        }
     }
 
     KafkaProducer<String, String> producer() {
@@ -89,8 +106,12 @@ record Writes(Sandbox sandbox, String cluster, String topic) {
 
     /** The offset that partition 0 acknowledged, or {@link #REFUSED}. */
     long attempt(KafkaProducer<String, String> producer) {
+        return attempt(producer, "value");
+    }
+
+    private long attempt(KafkaProducer<String, String> producer, String value) {
         try {
-            return producer.send(new ProducerRecord<>(topic, 0, "key", "value"))
+            return producer.send(new ProducerRecord<>(topic, 0, "key", value))
                     .get()
                     .offset();
         } catch (ExecutionException | KafkaException refused) {
