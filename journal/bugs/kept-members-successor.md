@@ -23,16 +23,17 @@ A group without an offset keeps its members at a failover, so its noted start be
 ## Fix
 
 A promotion awaits each member that holds a start (`CarriedMembers`). If it goes before it has been heard, its start is owed like a dismissed member's, for `offsets.retention.minutes`.
-A kept member counts as heard only from five minutes on, so that it has time to commit again. Until then whoever takes its partition is led to its start.
+One that took a position less than five minutes before the loss counts as heard only from five minutes on, so that it has time to commit again. Until then whoever takes its partition is led to its start.
+The first version did that however old the start was, and a group that never commits read its whole run again at each eager rebalance (bgrp-2, found by a model testing the fix).
 The same mistake dropped the start of a group that had emptied while its first commit still waited. A failover now owes every start whose members it does not keep.
 
-Left over: a kept member that lost its only commit, reads on for five minutes without another, and is then restarted. It cannot be told from one that never commits, whose successor must start at the end.
+Left over: a living member that lost its only commit cannot be told from one that never commits. If it began over five minutes before the loss, or reads on for five minutes without another commit,
+a rebalance or restart before its next commit skips what it had yet to read.
 
 ## Test
 
-`cases/groups/kept_members_successor.py`. It stages the start at once. The late start takes seven minutes, and is run by hand with `WAIT=340`.
+`cases/groups/kept_members_successor.py`. It stages the start at once. The late start takes seven minutes, and is run by hand with `WAIT=340`. `NoteTest` checks the age.
 
 ## Cost
 
-A group that never commits reads its whole run again if a member dies with the region, or if it rebalances within five minutes of the failover. So does one that had stopped in the 15 s before.
-With an eager assignor a living member does so at each such rebalance (bgrp-2, found by a model testing the fix). Giving it the cut if its start is old was weighed and not built: a partition can be quiet for long before its first commit is lost, and that member would then skip.
+A group that never commits reads its whole run again if a member dies with the region, or if it had stopped in the 15 s before. One that began within five minutes of the loss does so at each rebalance of the next five.

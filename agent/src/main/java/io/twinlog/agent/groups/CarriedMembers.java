@@ -29,8 +29,12 @@ final class CarriedMembers {
         this.returns = returns;
     }
 
-    /** At a promotion, once the members and the old writer's notes are in place. */
-    static void await(Shard shard, int generation, List<CoordinatorRecord> records) {
+    /**
+     * At a promotion, once the members and the old writer's notes are in place.
+     *
+     * @param lossMs when the loss began
+     */
+    static void await(Shard shard, int generation, long lossMs, List<CoordinatorRecord> records) {
         long now = System.currentTimeMillis();
         Map<Note, Long> awaited = new HashMap<>();
         for (String name : shard.knowsNotes() ? shard.names() : List.<String>of()) {
@@ -47,13 +51,19 @@ final class CarriedMembers {
                     // One that may have lost its first commit gets time to make another.
                     awaited.merge(
                             Note.awaited(name, id.hashCode()),
-                            kept ? start.sinceMs() + Returns.WINDOW_MS : 0,
+                            kept && !start.isLongBefore(lossMs) ? start.sinceMs() + Returns.WINDOW_MS : 0,
                             Math::max);
                 }
             });
         }
         awaited.forEach((note, untilMs) -> shard.notes()
                 .put(note, new Commit(new Position(untilMs, -1), "", now, -1, Commit.NO_TOPIC_ID), records));
+    }
+
+    /** Whether a kept member began so lately that it may be one that commits, and has lost its first. */
+    static boolean mayHaveLostCommit(Shard shard, String group, Start start) {
+        Commit awaited = shard.notes().get(Note.awaited(group, start.holder()));
+        return awaited != null && awaited.offset() > 0;
     }
 
     /** Null where there is nothing to lose, or it is owed already. */

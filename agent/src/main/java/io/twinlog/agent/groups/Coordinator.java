@@ -72,6 +72,12 @@ final class Coordinator {
         return owner != null && owner.spec().id().equals(link.id());
     }
 
+    /** When the loss of the flip into that generation began; the present if this broker does not know. */
+    long lossMs(Link now, int generation) {
+        long known = broker.service(Groups.class).lostStarts().earliestMs(now, generation - 1);
+        return known > 0 ? known : System.currentTimeMillis();
+    }
+
     TopicsImage topics() {
         return broker.view().image().topics();
     }

@@ -95,7 +95,8 @@ final class Settlement {
             if (!shard.knowsNotes()) {
                 shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
             }
-            CarriedMembers.await(shard, cuts.generation(), records);
+            CarriedMembers.await(
+                    shard, cuts.generation(), coordinator.lossMs(shard.link(), cuts.generation()), records);
             records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));
             shard.sessions().start();
             return Done.DONE;

@@ -226,16 +226,18 @@ final class Starts {
     private static @Nullable Start owed(
             Shard shard, Note note, @Nullable Start known, boolean returning, UUID topicId) {
         GroupMark.Failover failover = shard.failover();
+        Start atCut =
+                failover == null ? null : Start.unknown(failover.generation(), topicId, System.currentTimeMillis());
         if (known == null) {
-            return returning && failover != null
-                    ? Start.unknown(failover.generation(), topicId, System.currentTimeMillis())
-                    : null;
+            return returning ? atCut : null;
         }
         return switch (known.state()) {
             case HELD -> null;
-            // It may have lost its first commit, or never commit. Once it has read on for a while, that is taken for
-            // granted.
-            case KEPT -> shard.recentFailover() != null ? known : null;
+            // Where a living member began long ago says nothing of where it stood.
+            case KEPT ->
+                shard.recentFailover() == null
+                        ? null
+                        : CarriedMembers.mayHaveLostCommit(shard, note.group(), known) ? known : atCut;
             case OWED -> known;
             case RESUMED -> shard.notes().isYoungerThan(note, Returns.WINDOW_MS) ? known : null;
         };

@@ -61,6 +61,11 @@ public record Start(long offset, int generation, State state, int holder, UUID t
         return new Start(offset, generation, next, holder, topicId, nowMs, notedMs);
     }
 
+    /** Whether its member had read for so long without a commit, when the loss began, that it is taken never to commit. */
+    public boolean isLongBefore(long lossMs) {
+        return lossMs - notedMs > GroupMark.Failover.RECENT.toMillis();
+    }
+
     public Start heldBy(int member) {
         return new Start(offset, generation, state, member, topicId, sinceMs, notedMs);
     }

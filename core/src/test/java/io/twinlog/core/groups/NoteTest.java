@@ -20,4 +20,12 @@ class NoteTest {
         assertThat(Note.of(GroupMark.SLOT)).isNull();
         assertThat(Start.of(AT_50.toCommit())).isEqualTo(AT_50);
     }
+
+    @Test
+    void aStartsAgeCountsFromWhenItWasNotedThroughAnyLaterState() {
+        long limit = 1000 + GroupMark.Failover.RECENT.toMillis();
+        Start later = Start.of(AT_50.become(Start.State.KEPT, limit).heldBy(4).toCommit());
+        assertThat(later.isLongBefore(limit)).isFalse();
+        assertThat(later.isLongBefore(limit + 1)).isTrue();
+    }
 }
