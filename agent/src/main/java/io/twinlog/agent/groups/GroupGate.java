@@ -67,10 +67,13 @@ final class GroupGate {
         return response;
     }
 
-    /** It changes nothing, so a fenced writer answers it. After errors, librdkafka would end its own session. */
+    /**
+     * A fenced writer answers a stable group's, since after errors librdkafka would end its own session. A member that
+     * heard of a rebalance would give up its partitions, and wait at the new writer for one that has left.
+     */
     void classicHeartbeat(GroupCoordinatorShard coordinator, String name, String memberId) {
         Shard shard = shard(coordinator, name);
-        if (shard != null && shard.access() != GroupAccess.FROZEN) {
+        if (shard != null && !(shard.access() == GroupAccess.FROZEN && Memberships.isStable(shard.group(name)))) {
             classicMember(coordinator, name, memberId, false);
             carried.heardFrom(shard, name, memberId, false);
         }

@@ -15,6 +15,7 @@ import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
@@ -79,6 +80,10 @@ final class Memberships {
                     }));
         }
         return holders;
+    }
+
+    static boolean isStable(@Nullable Group group) {
+        return group instanceof ClassicGroup classic && classic.isInState(ClassicGroupState.STABLE);
     }
 
     static boolean isClassic(@Nullable Group group, String memberId) {
