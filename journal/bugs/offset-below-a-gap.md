@@ -1,6 +1,6 @@
 # A group skipped to the end after a failover behind a gap
 
-IDs: hist-1
+IDs: hist-1, bgrp-1
 State: fixed
 Found by: a model testing histories of clients' requests
 
@@ -15,10 +15,13 @@ A copy passes a gap at once, but the commits that came before the deletion wait 
 
 ## Fix
 
-The cut reports each log's start. A failover stores it with the cuts, and every offset from before is raised to it where offsets are lowered too (`StoredOffsets`). At first that was done only
-where the history had a gap, and not at a late cut.
+The cut reports each log's start. A failover stores it with the cuts after a gap or an `early-deletion`, or if the history does not answer. Offsets from before are raised to it where
+they are lowered too (`StoredOffsets`), also at a late cut. The last two causes were not staged.
+
+Storing every start was wrong: a group that had been out of range for long then got no exception under `none` (bgrp-1, found by a model testing the fix).
 
 Left over, and seen only in the code: a Java member that joins while such a partition is still closed gets the offset as it is, since the start is not known yet. A leader can only send it back.
+And a late cut does not know of an `early-deletion`.
 
 ## Test
 
@@ -26,4 +29,4 @@ The cases `offset_below_a_gap` and `closed_partition`.
 
 ## Cost
 
-A failover's stored cuts are up to twice as long. A group that was out of range on the writer too starts at the log's start there.
+A failover waits up to 2 s for the history. Where it raises offsets, a group that was out of range on the writer too starts at the log's start.

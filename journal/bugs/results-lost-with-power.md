@@ -1,6 +1,6 @@
 # A commit outlives results that the standby lost with its power
 
-IDs: hist-3
+IDs: hist-3, blog-2
 State: fixed
 Found by: a model testing histories of clients' requests
 
@@ -20,8 +20,12 @@ Log starts wait for these offsets, and have the partitions marked out of turn.
 A standby's broker that went down with its machine leaves a note, which goes once the copies have caught up (`PowerLosses`). A failover that finds one takes plain commits only up to the marked offsets,
 also where the coordinator's own log has later ones. Any other failover is as before.
 
-A coordinator keeps its later offset if the shadow cannot say what came before: where that has lost the generation's first records, is being copied again, or has gaps and no commit of that offset.
-A broker that is still down at the failover leaves no note. Neither was staged.
+The first version took the older commit for the lower one. It undid a reset and dropped a first offset that was set by hand, so groups skipped (blog-2, found by a model testing the fix).
+Now the lowest of the marked offset and all since counts. A group with no marked offset keeps none only if its start is noted, and else its lowest.
+
+So results can still be lost if a pipeline's first commit is that recent, and it uses `assign()` or its start was lost too. And a coordinator keeps its later offset if the shadow has lost the
+generation's first records, or is being copied again.
+A broker that is still down at the failover leaves no note. None of those was staged.
 
 ## Test
 
@@ -29,5 +33,5 @@ The case `results_lost_with_power`, which was an expected failure before, and `C
 
 ## Cost
 
-After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted. A group whose first commit is that recent has no offset.
+After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted.
 A log start takes one more pass of the point to cross, and a round if a leader of the writer has changed. The metadata log gets one more record every 2 to 10 s.

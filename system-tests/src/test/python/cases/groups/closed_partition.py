@@ -2,13 +2,13 @@
 cut to come. A Java member must read the open partition and commit, and the admin client must not say that the group has no
 offset in the closed one. Once that opens, the member must skip nothing there.
 
-Another group's offsets lie below the logs' starts, with no gap in the history. Each must be raised to its start."""
+Another group's offsets lie below the logs' starts, of which one is past a gap. Only there may it be raised."""
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from lib import QUIET, Java, Short, admin, main, missing, named, need, pair, until, write
-from logs import extent, trim
+from logs import extent, named_in, state, trim
 from polling import stored
 
 
@@ -20,15 +20,22 @@ def check():
         placed = {each.replicas[0]: index for index, each in west.list_topics("t", 30).topics["t"].partitions.items()}
         need(len(placed) == 2, "inconclusive: both partitions are on one broker")
         opened, closed = placed[201], placed[202]
+        p.settle()
+        p.act("stop", "west/202")
         for index in (0, 1):
             write(p.east, "t", named("old", 0, 100), index)
+        trim(p.east, "t", 20, closed)
+        p.act("start", "west/202")
+        until(lambda: state(p.west, "t", closed).leader == 202, "the copy has a leader again", 90)
+        for index in (0, 1):
+            until(lambda: extent(p.west, "t", index)[1] == 100, "the records on the standby", 90)
+        until(lambda: named_in(p, p.west, "gap") == {"t"}, "the gap in the history", 90)
+        trim(p.east, "t", 20, opened)
         consumer = Consumer({"bootstrap.servers": p.east, "group.id": "g", **QUIET})
         offsets = [TopicPartition("t", opened, 100), TopicPartition("t", closed, 130)]
         consumer.commit(offsets=offsets, asynchronous=False)
         behind = Consumer({"bootstrap.servers": p.east, "group.id": "behind", **QUIET})
         behind.commit(offsets=[TopicPartition("t", index, 5) for index in (0, 1)], asynchronous=False)
-        for index in (0, 1):
-            trim(p.east, "t", 20, index)
         p.settle()
         for index in (0, 1):
             until(lambda: stored(p.west, "behind", "t", index) == 5, "the other group's commit on the standby")
@@ -59,7 +66,11 @@ def check():
         write(p.west, "t", late, closed)
         need(stored(p.west, "g", "t", closed) == 100, "the member's commits kept its offset past the cut")
         raised = [stored(p.west, "behind", "t", index) for index in (opened, closed)]
-        need(raised == [20, 20], f"offsets below the starts of the open and the closed partition are at {raised}")
+        # A failover that could not read the history raises them all.
+        need(
+            raised == [20 if report.get("gaps") is None else 5, 20],
+            f"offsets below the starts of the open and the closed partition are at {raised}",
+        )
         member.tell("go")
         until(lambda: late[-1] in member.lines, "the member reads the other partition")
         gone = missing(late, member.lines)

@@ -23,7 +23,6 @@ def check():
         p.settle()
         commit(p.east, "idle", "in", 7)
         until(lambda: stored(p.west, "idle", "in") == 7, "an earlier commit crosses")
-        time.sleep(35)  # The inputs are on disk.
         c = Consumer(
             {
                 "bootstrap.servers": p.clients,
@@ -52,6 +51,7 @@ def check():
         w.list_topics(timeout=20)
         while len(batch) < N:
             batch += [m for m in c.consume(N, 1) if not m.error()]
+        time.sleep(35)  # The inputs are on disk, and so is where the group began.
         for m in batch:
             pr.produce("out", m.value(), partition=m.offset() % PARTS, on_delivery=lambda e, _: e and failed.append(e))
         need(pr.flush(30) == 0 and not failed, "inconclusive: results")

@@ -3,17 +3,16 @@ package io.twinlog.agent.groups;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.ShareOffsets;
-import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,14 +110,17 @@ final class Settlement {
             return reader.isWhole() ? groups : Copies.overEarlier(shard, groups);
         }
         Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
-        for (String name : shard.names()) {
-            Map<Slot, Commit> earlier = new HashMap<>(shard.isCopy(name) ? shard.offsets(name) : Map.of());
-            earlier.keySet().removeIf(slot -> reader.overrides(name, slot));
-            if (!earlier.isEmpty()) {
-                all.put(
-                        name,
-                        all.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of()))
-                                .over(earlier));
+        Set<String> copies = new HashSet<>(shard.names());
+        copies.removeIf(name -> !shard.isCopy(name));
+        Set<String> names = new HashSet<>(copies);
+        names.addAll(reader.groupsWithUnsafeCommits());
+        for (String name : names) {
+            WriterGroup<CoordinatorRecord> kept = reader.afterPowerLoss(
+                    name,
+                    groups.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of())),
+                    copies.contains(name) ? shard.offsets(name) : Map.of());
+            if (kept.exists()) {
+                all.put(name, kept);
             }
         }
         return all;

@@ -100,12 +100,15 @@ final class ElectedLineages {
     /** Where a copy parts from a log, if that lies among its deleted records; NO_CONFLICT otherwise. */
     long deletedConflict(UnifiedLog log, Lineage copy) {
         List<Elected> elections = new ArrayList<>();
-        // A later election may have brought the records back, so a copy that can be compared whole goes by that.
-        if (!copy.eras().isEmpty() && copy.eras().get(0).start() < log.logStartOffset()) {
+        // A later election may have brought the records back, so a copy that the log's own epochs can judge goes by
+        // those.
+        int lastEpoch = copy.position(copy.end()).leaderEpoch();
+        if (!copy.eras().isEmpty()
+                && copy.eras().get(0).start() < log.logStartOffset()
+                && Logs.lineage(log).eras().stream().noneMatch(era -> era.leaderEpoch() == lastEpoch)) {
             elections.addAll(stored().getOrDefault(LinkView.id(log), List.of()));
         }
         Stream.ofNullable(byLog.get(log)).forEach(elections::add);
-        int lastEpoch = copy.position(copy.end()).leaderEpoch();
         return elections.stream()
                 .filter(elected -> lastEpoch < elected.leaderEpoch())
                 .mapToLong(elected -> copy.sharedEnd(elected.lineage()))

@@ -50,10 +50,13 @@ final class Losses {
     }
 
     static Steps.Gaps gaps(Broker broker, Link link) {
-        return new Steps.Gaps(recorded(broker, link, Kind.GAP)
-                .flatMap(event -> event.ranges().stream())
-                .distinct()
-                .toList());
+        return new Steps.Gaps(
+                recorded(broker, link, Kind.GAP)
+                        .flatMap(event -> event.ranges().stream())
+                        .distinct()
+                        .toList(),
+                broker.service(History.class).events(link.name(), "early-deletion").stream()
+                        .anyMatch(event -> event.generation() == link.generation()));
     }
 
     static CompletableFuture<Done> record(

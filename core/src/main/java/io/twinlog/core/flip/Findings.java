@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class Findings {
     /** Of the logs that do not start at 0. */
     final Map<PartitionId, Position> starts = new HashMap<>();
 
+    private boolean deletedEarly;
     private @Nullable Long keptUntilMs;
     private @Nullable Long leaseEndedMs;
 
@@ -47,6 +50,7 @@ final class Findings {
         return site.call(Address.DRIVER, new Steps.ListGaps(link.at()), Site.QUICK)
                 .handle((read, failure) -> {
                     gaps = failure == null ? read.ranges() : null;
+                    deletedEarly = failure == null && read.deletedEarly();
                     return Done.DONE;
                 });
     }
@@ -89,6 +93,22 @@ final class Findings {
             keptUntilMs = window.fromMs();
             leaseEndedMs = window.untilMs();
         }
+    }
+
+    /** Below any other start, a group was out of range on the writer too, and must find that out here. */
+    void keepStartsThatRanAhead(List<LocalCluster.Topic> topics, Set<PartitionId> settled) {
+        List<Suffix> known = gaps;
+        if (known == null || deletedEarly) {
+            return;
+        }
+        Map<String, UUID> ids =
+                topics.stream().collect(Collectors.toMap(LocalCluster.Topic::name, LocalCluster.Topic::id));
+        Set<PartitionId> kept = new HashSet<>(settled);
+        known.stream()
+                .filter(gap -> ids.containsKey(gap.topic()))
+                .forEach(gap ->
+                        kept.add(new PartitionId(Objects.requireNonNull(ids.get(gap.topic())), gap.partition())));
+        starts.keySet().retainAll(kept);
     }
 
     Set<PartitionId> uncut(Set<PartitionId> partitions) {

@@ -72,6 +72,7 @@ final class Promotion {
         Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
                 .thenCompose(cut -> found.starts.isEmpty() ? completedFuture(Done.DONE) : gaps)
+                .thenRun(() -> found.keepStartsThatRanAhead(job.site.cluster.topics(link.name()), Set.of()))
                 .thenApply(cut -> found.toCuts(
                         generation,
                         failover && !order.resumes(),
@@ -170,6 +171,9 @@ final class Promotion {
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
         return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
+            found.keepStartsThatRanAhead(
+                    job.site.cluster.topics(link.name()),
+                    earlier.starts().byPartition().keySet());
             Cuts cuts = found.toCuts(
                     earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), earlier.takenBack(), pending);
             if (cuts.pending().equals(earlier.pending())) {

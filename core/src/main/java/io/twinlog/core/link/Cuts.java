@@ -12,7 +12,7 @@ import java.util.Set;
  * @param abortedProducers the producer IDs whose transactions the cuts have aborted
  * @param keepsTransactions whether the transactions that were open at the cut go on; otherwise the cut aborted them
  * @param takenBack as {@link Order#takesBack}, for a coordinator that settles after the opening
- * @param starts after a failover, where the logs start that do not at 0. Their groups' offsets may have stayed below it
+ * @param starts after a failover, the log starts that may not have waited for the commits before them. Their groups' offsets may have stayed below it
  */
 public record Cuts(
         int generation,
