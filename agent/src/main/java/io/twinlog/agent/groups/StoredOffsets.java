@@ -91,7 +91,7 @@ final class StoredOffsets {
         PartitionId partition = shard.partition(slot, commit.topicId());
         Position start =
                 cuts == null || partition == null ? null : cuts.starts().get(partition);
-        return start != null && commit.offset() < start.offset()
+        return start != null && commit.offset() >= 0 && commit.offset() < start.offset()
                 ? new Commit(start, "", commit.timestampMs(), commit.expiresMs(), commit.topicId())
                 : commit;
     }
