@@ -1,7 +1,7 @@
 # A member with `by_duration` skipped records at a failover
 
 IDs: cli2-3
-State: fixed
+State: fixed; open for what the README's known issues list
 Found by: a model testing clients
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A group skipped to the end after a failover behind a gap
 
 IDs: hist-1, bgrp-1
-State: fixed
+State: fixed; open for what the README's known issues list
 Found by: a model testing histories of clients' requests
 
 ## How it showed

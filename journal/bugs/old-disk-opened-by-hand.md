@@ -1,7 +1,7 @@
 # An old disk that the operator opens keeps part of its dropped suffix
 
 IDs: blog-1
-State: fixed
+State: fixed; open for what the README's known issues list
 Found by: a model following a tester's lead, a rejoin that had not ended after 200 s
 
 ## How it showed

@@ -18,7 +18,7 @@ After a restore, what cannot be compared counts as different, until the rejoin h
 For elections, a leader remembers the epochs that its log had when it began to lead (`ElectedLineages`). At a rejoin the cut's epoch bounds the shared part too.
 
 At first that memory was lost if the leader changed or restarted before the standby looked. Now an unclean election's epochs are also stored in the writer's metadata log, within a quarter of a second
-and for the rest of the generation. They count only once the writer has no record of the copy's last epoch: a second election can undo the first, and a true prefix was then truncated (blog-3, found by a model testing the fix; it has no test here).
+and for the rest of the generation. They count only once the writer has no record of the copy's last epoch: a second election can undo the first, and a true prefix was then truncated (blog-3, found by a model testing the fix; `cases/logs/undone_election.py`).
 
 ## Test
 

@@ -1,7 +1,7 @@
 # A commit outlives results that the standby lost with its power
 
 IDs: hist-3, blog-2
-State: fixed
+State: fixed; open for what the README's known issues list
 Found by: a model testing histories of clients' requests
 
 ## How it showed
@@ -25,7 +25,8 @@ Now the lowest of the marked offset and all since counts. A group with no marked
 
 So results can still be lost if a pipeline's first commit is that recent, and it uses `assign()` or its start was lost too. And a coordinator keeps its later offset if the shadow has lost the
 generation's first records, or is being copied again.
-A broker that is still down at the failover leaves no note. None of those was staged.
+A broker that is still down at the failover leaves no note. Only the lost start is staged: `results_lost_with_their_start.py` is the case as it first failed, and may fail as a race. It passed its three runs.
+`resets_and_power.py` has blog-2.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # A deletion that followed a lost commit was repeated on the new writer
 
 IDs: apps-1
-State: fixed
+State: fixed; open for what the README's known issues list
 Found by: a model testing applications and frameworks
 
 ## How it showed

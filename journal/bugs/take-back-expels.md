@@ -15,7 +15,7 @@ After the handover they wait at the other cluster, and the old writer's timers r
 ## Fix
 
 A coordinator that has handed over renews its members' sessions until it has dismissed them, or serves them again. Before the handover it answers the heartbeats of a stable classic group.
-The first version answered any. A member then heard of a rebalance that could end only at the new writer, and stalled for 45 s (bgrp-3, found by a model testing the fix).
+The first version answered any. A member then heard of a rebalance that could end only at the new writer, and stalled for 45 s (bgrp-3, found by a model testing the fix; `cases/groups/leave_at_the_fence.py`).
 
 After the handover nothing stops librdkafka, which comes back as a newcomer. So every promotion awaits the classic members that hold a partition without an offset, by [the rule for kept members](kept-members-successor.md).
 The newcomer is led back to the start of the one that was never heard.

@@ -1,0 +1,47 @@
+"""Offsets cross, the standby loses power, and the writer dies before it is back. No group may resume beyond its last commit:
+`new` had its first offset set by hand, and `back` was reset from 100 to 20. The standby syncs each write, and so loses none."""
+
+import os
+import signal
+import time
+
+from lib import attempt, main, named, need, pair, until, write
+from logs import commit
+from nodes import pids
+from polling import stored
+
+SYNCING = (
+    "log.flush.interval.messages=1",
+    "log.flush.offset.checkpoint.interval.ms=500",
+    "log.initial.task.delay.ms=1000",
+)
+# Longer than two sweeps of the marks.
+MARKED = 25
+GROUPS = ("new", "back")
+
+
+def check():
+    with pair(*(word for setting in SYNCING for word in ("--set", setting))) as p:
+        p.topics(t=1)
+        write(p.east, "t", named("r", 0, 100))
+        commit(p.east, "back", "t", 100)
+        p.settle()
+        time.sleep(MARKED)
+        # Later commits then wait for the next sweep.
+        write(p.east, "t", named("r", 100, 200))
+        for group in GROUPS:
+            commit(p.east, group, "t", 20)
+        until(lambda: all(stored(p.west, group, "t") == 20 for group in GROUPS), "the commits cross")
+        # Before the next sweep, as a rule.
+        for pid in pids(p, "west"):
+            os.kill(pid, signal.SIGKILL)
+        p.act("power-loss", "west")
+        p.act("kill", "east")
+        p.act("start", "west")
+        until(lambda: attempt("failover", "--bootstrap-server", p.west).returncode == 0, "the failover", 120)
+        offsets = {group: stored(p.west, group, "t") for group in GROUPS}
+        need(set(offsets.values()) == {20}, f"both groups were at 20, and are at {offsets}")
+        return "both resume at their last commit"
+
+
+main(check)
