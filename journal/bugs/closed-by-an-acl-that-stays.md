@@ -27,4 +27,4 @@ Two other ways were thought through, and not built. A failing `check` would have
 
 ## Cost
 
-With that setting, Twinlog adds ACLs, and never removes them. One takes two polls to cross, about half a second. An ACL that stays on the standby still closes its name there alone, until that cluster writes.
+With that setting, Twinlog adds ACLs, and never removes them. One takes two polls to cross, about half a second.

@@ -1,5 +1,6 @@
 """Before the link, the standby denies an application writes, each cluster has its own 'admin' with All on the cluster,
-and so has an application on the writer alone. Passwords must stay, and `check` must fail until both are mended."""
+and so has an application on the writer alone. Passwords must stay, and `check` must fail until both are mended,
+as it must while the standby lacks a denial of such an application."""
 
 import json
 
@@ -39,6 +40,12 @@ def check():
         need(said(p, keys)[0] == 1, "check exits 0")
         until(lambda: keys.logs_in("west", "admin", "only-for-west"), "west's administrator keeps its password")
         unset(keys, "east", "shop", "TOPIC", "eu.pay", "WRITE", permission="DENY")
+        keys.grant("east", "admin", "TOPIC", "eu.pay", "READ", permission="DENY")
+        try:
+            until(lambda: "User:admin" in said(p, keys)[1], "the denial is named", 30)
+        except Short:
+            raise Short("check does not block for a denial that a flip would lift") from None
+        keys.grant("west", "admin", "TOPIC", "eu.pay", "READ", permission="DENY")
         unset(keys, "east", "mighty", "BROKER", "kafka-cluster", "ALL")
         until(lambda: said(p, keys)[0] == 0, "check passes after its remedies", 90)
         p.command("switchover", p.west, *keys.operator)

@@ -1,6 +1,7 @@
 """With allow.everyone.if.no.acl.found=true and a link of all topics but only some groups, a wildcard grant crosses.
 It must neither close the standby's own topics to others, nor open the log of its own groups' offsets.
-A linked topic whose only grants do not cross must be closed on the standby too."""
+A linked topic whose only grants do not cross must be closed on the standby too, and `check` must fail for one that is
+closed on the standby alone."""
 
 import time
 
@@ -43,6 +44,14 @@ def check():
         wrong = []
         topic(keys, "east", "eu.audit", ["finding"])
         until(lambda: "eu.audit" in keys.root["west"].list_topics(timeout=10).topics, "the topic crosses")
+        keys.grant("west", "twinlog", "TOPIC", "eu.audit", "READ")
+        until(lambda: not reads(keys, "west", "etl", "eu.audit"), "the standby closes it")
+        try:
+            until(lambda: "standby-closes" in keys.problems("west", "eu")[1], "it is named", 30)
+        except Short:
+            wrong.append(f"a flip would lock applications out of a topic, and check says {keys.problems('west', 'eu')}")
+        unset(keys, "west", "twinlog", "TOPIC", "eu.audit", "READ")
+        until(lambda: reads(keys, "west", "etl", "eu.audit"), "the standby opens it again")
         keys.grant("east", "twinlog", "TOPIC", "eu.audit", "READ")
         until(lambda: not reads(keys, "east", "etl", "eu.audit"), "the writer closes it")
         try:

@@ -148,7 +148,12 @@ final class PeerPermissions {
         }
         Set<String> nodes = new HashSet<>(local.nodes());
         nodes.addAll(Objects.requireNonNullElse(offer.nodes(), offer.staying()));
-        problems = problems(plan, local, refused, nodes);
+        List<Problem> found = problems(plan, local, refused, nodes);
+        // A writer before 0.3.1 adds no placeholders, so nothing tells which names it closes.
+        if (allowsEveryone() && offer.nodes() != null) {
+            found.addAll(AccessProblems.closed(Placeholders.closedOnStandbyAlone(plan, local.permissions(), theirs)));
+        }
+        problems = found;
         settled = inputs;
         settledNanos = System.nanoTime();
         merged = offer.revision();

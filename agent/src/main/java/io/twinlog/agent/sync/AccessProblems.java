@@ -71,6 +71,17 @@ public final class AccessProblems {
         return found;
     }
 
+    public static List<Problem> closed(List<AccessEntry> acls) {
+        return acls.isEmpty()
+                ? List.of()
+                : List.of(new Problem(
+                        "standby-closes",
+                        true,
+                        "Only the standby has " + names(acls)
+                                + ". The writer has no ACL on those names, so they are open to everyone, and a flip would close them.",
+                        "Delete each on the standby, or add it on the writer and give the applications grants."));
+    }
+
     static String names(List<AccessEntry> entries) {
         return Names.some(entries.stream().map(AccessEntry::toString).toList());
     }

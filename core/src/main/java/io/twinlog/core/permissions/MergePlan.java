@@ -72,8 +72,8 @@ public final class MergePlan {
     }
 
     /**
-     * The writer's users and grants that this cluster lacks, and that do not cross only because their principal has All on
-     * a cluster, or is everyone.
+     * The writer's users and ACLs that this cluster lacks, and that do not cross only because their principal has All on a
+     * cluster, or is everyone.
      *
      * @param nodes those of the staying principals that are super users, or have ClusterAction by name
      */
@@ -84,11 +84,18 @@ public final class MergePlan {
                 .filter(theirs -> !local.containsKey(theirs.getKey())
                         || !local.get(theirs.getKey()).exists())
                 .map(Map.Entry::getValue)
-                .filter(theirs ->
-                        theirs.exists() && theirs.with(null, Stamp.NONE).restricts())
+                .filter(theirs -> theirs.exists() && theirs.decidesAccess())
                 .filter(theirs -> covering(theirs.entry()).isEmpty()
-                        && wider.concerned(theirs.entry()).stream().anyMatch(this::mirrors))
+                        && wider.concerned(theirs.entry()).stream()
+                                .anyMatch(link -> mirrors(link) && !wider.leavesOut(link, theirs.entry())))
                 .toList();
+    }
+
+    /** Denials cross whoever they name, but one that cannot is missed only for a principal that the link selects. */
+    private boolean leavesOut(Link link, AccessEntry entry) {
+        return entry.denies()
+                && !new AccessScope(link.spec(), links, staying)
+                        .coversPrincipal(entry.key().get(0));
     }
 
     /** For each link that covers it, whether this cluster takes it from the other. */
@@ -96,7 +103,7 @@ public final class MergePlan {
         return covering(permission.entry()).stream().map(this::mirrors).toList();
     }
 
-    private boolean mirrors(Link link) {
+    boolean mirrors(Link link) {
         return link.phase().mirrors() && peerWrites.contains(link.name());
     }
 

@@ -29,7 +29,11 @@ public record Permission(
 
     /** Whether this state allows less than the opposite one: a denial that exists, or a grant or user that does not. */
     public boolean restricts() {
-        return (kind == AccessEntry.Kind.ACL || kind == AccessEntry.Kind.SCRAM) && exists() == entry().denies();
+        return decidesAccess() && exists() == entry().denies();
+    }
+
+    boolean decidesAccess() {
+        return kind == AccessEntry.Kind.ACL || kind == AccessEntry.Kind.SCRAM;
     }
 
     /** As it crosses a line without TLS. */

@@ -4,6 +4,10 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Where Kafka opens names without ACLs to everyone, an ACL that does not cross closes its names on the writer alone. So
@@ -17,12 +21,9 @@ public final class Placeholders {
     /** @param local this cluster's permissions by fingerprint */
     public static List<Update> missing(MergePlan plan, Map<String, Permission> local, String clusterId, long millis) {
         return local.values().stream()
-                .filter(own -> own.kind() == AccessEntry.Kind.ACL
-                        && own.exists()
-                        && !own.stamp().narrowed()
-                        // Nothing would keep one for many transactional IDs from closing the standby's own.
-                        && (own.entry().prefix() == null || own.entry().spans())
-                        && plan.covering(own.entry()).isEmpty())
+                .filter(own -> stays(plan, own))
+                // Nothing would keep one for many transactional IDs from closing the standby's own.
+                .filter(own -> own.entry().prefix() == null || own.entry().spans())
                 .map(own -> beside(own.key()))
                 .distinct()
                 .filter(denial -> areAllWritten(plan.covering(denial)))
@@ -35,6 +36,57 @@ public final class Placeholders {
                     return new Update(before.changed(), denial.with("", added), true);
                 })
                 .toList();
+    }
+
+    /**
+     * The standby's own ACLs on linked topics and groups that the writer leaves open. After a flip they would close those
+     * names to everybody else.
+     */
+    public static List<AccessEntry> closedOnStandbyAlone(
+            MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer) {
+        Set<List<String>> closed = peer.values().stream()
+                .filter(theirs -> theirs.kind() == AccessEntry.Kind.ACL
+                        && theirs.exists()
+                        && !plan.covering(theirs.entry()).isEmpty())
+                .map(theirs -> names(theirs.entry()))
+                .collect(Collectors.toSet());
+        return Stream.concat(
+                        local.values().stream().filter(own -> stays(plan, own)),
+                        plan.onlyOnStandby(local, peer).stream()
+                                .filter(own -> !own.entry().denies()))
+                .map(Permission::entry)
+                .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
+                        && List.of("TOPIC", "GROUP").contains(acl.key().get(3)))
+                .filter(acl -> {
+                    List<Link> covering = plan.covering(beside(acl.key()));
+                    return !covering.isEmpty() && covering.stream().allMatch(plan::mirrors);
+                })
+                .filter(acl -> !isAmong(acl, closed))
+                .toList();
+    }
+
+    private static boolean stays(MergePlan plan, Permission own) {
+        return own.kind() == AccessEntry.Kind.ACL
+                && own.exists()
+                && !own.stamp().narrowed()
+                && plan.covering(own.entry()).isEmpty();
+    }
+
+    /** The type of resource, whether it is one name or all with a prefix, and that name or prefix. */
+    private static List<String> names(AccessEntry acl) {
+        String prefix = acl.prefix();
+        return List.of(
+                acl.key().get(3),
+                prefix == null ? "LITERAL" : "PREFIXED",
+                prefix == null ? acl.key().get(5) : prefix);
+    }
+
+    private static boolean isAmong(AccessEntry acl, Set<List<String>> closed) {
+        List<String> names = names(acl);
+        String name = names.get(2);
+        return closed.contains(names)
+                || IntStream.rangeClosed(0, name.length())
+                        .anyMatch(end -> closed.contains(List.of(names.get(0), "PREFIXED", name.substring(0, end))));
     }
 
     /** A wide one applies to the names of every link, and must not close any on their own writer. */

@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PlaceholdersTest {
     private static final String STAYING = "User:twinlog";
+    private static final MergePlan PLAN = new MergePlan(
+            List.of(link("eu", Phase.FOLLOWING), link("us", Phase.WRITING)), Set.of(STAYING), Set.of("eu"), Set.of());
 
     @ParameterizedTest
     @CsvSource({
@@ -28,16 +30,33 @@ class PlaceholdersTest {
         "TRANSACTIONAL_ID, LITERAL, *, 0"
     })
     void closesNoNameThatTheOtherClusterWrites(String type, String pattern, String name, int expected) {
-        var plan = new MergePlan(
-                List.of(link("eu", Phase.FOLLOWING), link("us", Phase.WRITING)),
-                Set.of(STAYING),
-                Set.of("eu"),
-                Set.of());
-        var grant =
-                new Permission(Kind.ACL, List.of(STAYING, "ALLOW", "ALL", type, pattern, name, "*"), "", Stamp.NONE);
-
-        assertThat(Placeholders.missing(plan, Map.of(grant.entry().fingerprint(), grant), "west", 1))
+        assertThat(Placeholders.missing(PLAN, grant(STAYING, type, pattern, name), "west", 1))
                 .hasSize(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TOPIC, LITERAL, eu.pay, LITERAL, eu.other, 1",
+        "GROUP, PREFIXED, eu., LITERAL, eu.pay, 1",
+        "TOPIC, LITERAL, eu.pay, LITERAL, eu.pay, 0",
+        "TOPIC, LITERAL, eu.pay, PREFIXED, eu.p, 0",
+        "TOPIC, PREFIXED, eu.p, LITERAL, *, 0",
+        "TOPIC, LITERAL, us.pay, LITERAL, eu.other, 0",
+        "TOPIC, LITERAL, unlinked, LITERAL, eu.other, 0"
+    })
+    void namesWhatOnlyTheStandbyCloses(
+            String type, String pattern, String name, String writersPattern, String writersName, int expected) {
+        assertThat(Placeholders.closedOnStandbyAlone(
+                        PLAN,
+                        grant(STAYING, type, pattern, name),
+                        grant("User:shop", type, writersPattern, writersName)))
+                .hasSize(expected);
+    }
+
+    private static Map<String, Permission> grant(String principal, String type, String pattern, String name) {
+        var grant =
+                new Permission(Kind.ACL, List.of(principal, "ALLOW", "ALL", type, pattern, name, "*"), "", Stamp.NONE);
+        return Map.of(grant.entry().fingerprint(), grant);
     }
 
     private static Link link(String name, Phase phase) {
