@@ -21,11 +21,12 @@ they are lowered too (`StoredOffsets`), also at a late cut. The last two causes 
 Storing every start was wrong: a group that had been out of range for long then got no exception under `none` (bgrp-1, found by a model testing the fix).
 
 Left over, and seen only in the code: a Java member that joins while such a partition is still closed gets the offset as it is, since the start is not known yet. A leader can only send it back.
-And a late cut does not know of an `early-deletion`.
+
+A late cut did not know of an `early-deletion`, since the report has only the gaps. The first cuts now hold a start of 0 for each closed partition then, which the late cut replaces.
 
 ## Test
 
-The cases `offset_below_a_gap` and `closed_partition`.
+The cases `offset_below_a_gap` and `closed_partition`, and `FindingsTest` for the late cut.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # An old disk that the operator opens keeps part of its dropped suffix
 
 IDs: blog-1
-State: fixed; open for what the README's known issues list
+State: fixed
 Found by: a model following a tester's lead, a rejoin that had not ended after 200 s
 
 ## How it showed
@@ -23,12 +23,15 @@ log, so it also holds for a copy that went to quarantine whole and was copied ag
 The first version applied the note to any short log. After a second election had brought those records back, it cut 510 good records off (blog-1, found by a model testing the fix). A log with a later
 epoch is now spared. One whose lost tail reaches back into the records that returned is still cut at their start, and they go to quarantine.
 
-The note lasts for its generation. A disk from before an earlier rejoin, or from before one that 0.3.0 made, is still cut only at its mark.
+The note first lasted for its generation, so a disk from before an earlier rejoin still brought 22 records back. The driver now folds old notes into eight places at most for each
+partition (`PastSuffixes`), which stay as long as the link. It adds the cuts of this cluster's own failovers, and once the truncations in the history, for which 0.3.0 left no note.
+A disk that is older than a partition's last seven suffixes is cut at the oldest, and the rest goes to quarantine.
 
 ## Test
 
-`cases/flips/old_disk_opened_by_hand.py`, which was an expected failure before, and `DroppedSuffixesTest`.
+`cases/flips/old_disk_opened_by_hand.py`, and `DroppedSuffixesTest`. A failover's own cut has only the unit test. The notes taken from the history have none.
 
 ## Cost
 
-One commit in the standby's metadata log for each set of suffixes that is dropped.
+One commit in the standby's metadata log for each set of suffixes that is dropped, and one after each flip that changes the folded notes.
+Those take about 20 bytes for each partition and failover, up to eight.

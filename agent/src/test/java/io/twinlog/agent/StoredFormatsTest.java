@@ -50,6 +50,8 @@ class StoredFormatsTest {
     private static final Path FORMATS = Path.of("src/test/resources/formats");
     private static final Path SAMPLES = FORMATS.resolve("v1");
 
+    private static final String UNSYNCED = "agent.records.Reboots$Unsynced";
+
     /** By the first word of an attachment's name. "coordinator" stands for settled.N. */
     private static final Map<String, String> ATTACHMENTS = Map.ofEntries(
             entry("", "core.link.Link"),
@@ -65,6 +67,9 @@ class StoredFormatsTest {
             entry("safe-offsets", "core.beat.SafeOffsets"),
             entry("held", "agent.mirror.Restores$Held"),
             entry("lost-marks", "agent.mirror.LostMarks$Stored"),
+            entry("dropped", "agent.mirror.DroppedSuffixes$Stored"),
+            entry("elected", "agent.mirror.ElectedLineages$Stored"),
+            entry("power-loss", "agent.point.PowerLosses$Note"),
             entry("accepted", "agent.mirror.Acceptance"),
             entry("unclean", "agent.mirror.UncleanSettings$Stored"),
             entry("inherited", "core.sync.Inheritance"),
@@ -93,7 +98,7 @@ class StoredFormatsTest {
 
     /** Every record that is stored as JSON or CBOR. */
     static Stream<Class<?>> types() {
-        return Stream.of(ATTACHMENTS.values(), RECORDS.values(), List.of("core.groups.GroupMark"))
+        return Stream.of(ATTACHMENTS.values(), RECORDS.values(), List.of("core.groups.GroupMark", UNSYNCED))
                 .flatMap(Collection::stream)
                 .map(StoredFormatsTest::type);
     }
@@ -139,6 +144,13 @@ class StoredFormatsTest {
                         Packet.read(stored, JsonNode.class));
             }
         }
+    }
+
+    @Test
+    void theNoteOfARebootOpens() throws IOException {
+        String stored = Files.readString(FORMATS.resolve("v1.3.1/twinlog-unsynced"));
+
+        assertKeeps(Json.TEXT.readTree(Json.write(Json.read(stored, type(UNSYNCED)))), Json.TEXT.readTree(stored));
     }
 
     @Test

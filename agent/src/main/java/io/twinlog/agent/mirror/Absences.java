@@ -161,8 +161,8 @@ final class Absences {
         absent.forEach((leader, followers) -> followers.forEach(follower ->
                 byFollower.computeIfAbsent(follower, id -> new ArrayList<>()).add(past.apply(leader))));
         Map<String, String> attachments = new HashMap<>();
-        byFollower.forEach((follower, logs) ->
-                attachments.put(StateCodec.NOTES + follower + "." + UUID.randomUUID(), Json.write(note.apply(logs))));
+        byFollower.forEach((follower, logs) -> Attachments.notes(logs, note)
+                .forEach(json -> attachments.put(StateCodec.NOTES + follower + "." + UUID.randomUUID(), json)));
         Attachments.store(broker, link, attachments);
     }
 

@@ -5,21 +5,59 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.store.Json;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Stores notes with their link, in the metadata log. */
 public final class Attachments {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    /** The controller refuses a commit of over 6 MiB or 8,000 records. */
+    private static final int COMMIT_CHARS = 5_000_000;
+
+    private static final int ENTRY_CHARS = 1000;
+    private static final int NOTE_CHARS = 1_000_000;
+
     private Attachments() {}
 
-    /** Blocks. Empty JSON removes one. */
+    /** Blocks. Empty JSON removes one. More than a commit holds takes several, in the map's order. */
     public static void store(Broker broker, Link link, Map<String, String> changes) {
-        store(broker, link, link, changes);
+        commits(changes).forEach(some -> store(broker, link, link, some));
     }
 
-    /** The same, with a change of the link's state. */
+    static List<Map<String, String>> commits(Map<String, String> changes) {
+        List<Map<String, String>> commits = new ArrayList<>();
+        long chars = 0;
+        for (Map.Entry<String, String> change : changes.entrySet()) {
+            int size = ENTRY_CHARS + change.getValue().length();
+            chars += size;
+            if (commits.isEmpty() || chars > COMMIT_CHARS) {
+                commits.add(new HashMap<>());
+                chars = size;
+            }
+            commits.get(commits.size() - 1).put(change.getKey(), change.getValue());
+        }
+        return commits;
+    }
+
+    /** The JSON of a note on some partitions, as several notes if one would be too long. */
+    static <T> List<String> notes(List<T> partitions, Function<List<T>, ?> note) {
+        String json = Json.write(note.apply(partitions));
+        int half = partitions.size() / 2;
+        return json.length() <= NOTE_CHARS || half == 0
+                ? List.of(json)
+                : Stream.of(partitions.subList(0, half), partitions.subList(half, partitions.size()))
+                        .flatMap(some -> notes(some, note).stream())
+                        .toList();
+    }
+
+    /** One commit, with a change of the link's state. */
     static void store(Broker broker, Link link, Link next, Map<String, String> changes) {
         if (!changes.isEmpty()
                 && !broker.network()

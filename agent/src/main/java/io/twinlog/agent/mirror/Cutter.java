@@ -199,7 +199,7 @@ final class Cutter {
         boolean followed = lineage.isEmpty() || lineage.startOfBand(link.state().localBand() - 1) < lineage.end();
         long shared = mark == null || followed ? lineage.end() : mark.offset();
         if (!marks.isHeld(link, leader)) {
-            shared = Math.min(shared, broker.service(Mirror.class).dropped.startIn(link, leader.id(), lineage));
+            shared = Math.min(shared, broker.service(Mirror.class).dropped.startIn(link, leader.id(), lineage, mark));
         }
         if (shared >= covered) {
             return covered;

@@ -2,25 +2,38 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Json;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers where the writer's history leaves the suffixes that copies have dropped, for a disk that comes back with one. */
 final class DroppedSuffixes {
     static final String PREFIX = "dropped.";
 
+    /** Those of {@link PastSuffixes}. The first is stored even if it is empty. */
+    private static final String PAST = PREFIX + "past.";
+
     private final Broker broker;
+
+    /** The version of each link at this driver's last folding. New cuts and generations raise it. */
+    private final Map<String, LinkVersion> folded = new HashMap<>();
 
     /** @param ends from each offset on, the writer then had no record of that epoch or an earlier one */
     record Stored(int generation, Positions ends) {}
@@ -51,16 +64,23 @@ final class DroppedSuffixes {
     }
 
     /** Where the suffix begins that a log still has; its end if none is known. */
-    long startIn(Link link, PartitionId id, Lineage own) {
-        LinkView view = broker.view();
-        return names(view, link)
-                .flatMap(name -> view.attachment(link.name(), name, Stored.class).stream())
-                .map(stored -> stored.ends().get(id))
-                .filter(Objects::nonNull)
-                .filter(end -> isStillIn(own, end))
-                .mapToLong(Position::offset)
-                .min()
-                .orElse(own.end());
+    long startIn(Link link, PartitionId id, Lineage own, @Nullable Position mark) {
+        long start = own.end();
+        for (Stored stored : stored(link).values()) {
+            Position suffix = stored.ends().get(id);
+            if (suffix != null && isStillIn(own, suffix) && !(isPast(link, stored) && cameBack(suffix, mark))) {
+                start = Math.min(start, suffix.offset());
+            }
+        }
+        return start;
+    }
+
+    /** Whether a later generation's mark shows that the writer has those records after all. */
+    private static boolean cameBack(Position suffix, @Nullable Position mark) {
+        return mark != null
+                && mark.leaderEpoch() >= 0
+                && mark.leaderEpoch() <= suffix.leaderEpoch()
+                && mark.offset() > suffix.offset();
     }
 
     /** A log with a later epoch has followed the writer since, whose next election may have brought those records back. */
@@ -68,19 +88,78 @@ final class DroppedSuffixes {
         return suffix.offset() < own.end() && own.position(own.end()).leaderEpoch() <= suffix.leaderEpoch();
     }
 
-    /** Blocks. The driver removes those of generations that no partition waits to cut. */
+    /** Blocks. The driver folds the notes of earlier generations together, with what this cluster's own failover has cut. */
     void tidy(Link link) {
-        LinkView view = broker.view();
-        Map<String, String> removals = new HashMap<>();
-        for (String name : broker.isDriver() ? names(view, link).toList() : List.<String>of()) {
-            view.attachment(link.name(), name, Stored.class)
-                    .filter(stored -> stored.generation() < link.state().localBand() - 1)
-                    .ifPresent(stored -> removals.put(name, ""));
+        if (!broker.isDriver()
+                || link.at().equals(folded.get(link.name()))
+                || broker.protocolWith(link) < ProtocolVersion.FOURTH) {
+            return;
         }
-        Attachments.store(broker, link, removals);
+        Map<String, Stored> past = stored(link);
+        past.values().removeIf(stored -> !isPast(link, stored));
+        List<Positions> notes =
+                new ArrayList<>(past.values().stream().map(Stored::ends).toList());
+        broker.view()
+                .attachment(link.name(), Cuts.KEY, Cuts.class)
+                .filter(Cuts::lossy)
+                .ifPresent(cuts -> notes.add(cutBy(cuts)));
+        if (!past.containsKey(PAST + 0)) {
+            notes.addAll(inHistory(link));
+        }
+        List<Positions> layers = PastSuffixes.fold(notes);
+        Map<String, String> changes = new LinkedHashMap<>();
+        for (int i = 0; i < Math.max(1, layers.size()); i++) {
+            Stored layer = new Stored(-1, layers.isEmpty() ? Positions.NONE : layers.get(i));
+            if (!layer.equals(past.remove(PAST + i))) {
+                changes.put(PAST + i, Json.write(layer));
+            }
+        }
+        past.keySet().forEach(name -> changes.put(name, ""));
+        Attachments.store(broker, link, changes);
+        folded.put(link.name(), link.at());
     }
 
-    private static Stream<String> names(LinkView view, Link link) {
-        return view.attachmentNames(link.name()).stream().filter(name -> name.startsWith(PREFIX));
+    static Positions cutBy(Cuts cuts) {
+        Map<PartitionId, Position> ends = new HashMap<>();
+        cuts.positions().byPartition().forEach((id, cut) -> ends.put(id, before(cuts.generation(), cut.offset())));
+        return new Positions(ends);
+    }
+
+    /** Blocks. Release 0.3.0 left no notes. */
+    private List<Positions> inHistory(Link link) {
+        List<Positions> notes = new ArrayList<>();
+        for (Event event : Losses.truncations(broker, link)) {
+            Map<PartitionId, Position> ends = new HashMap<>();
+            for (Suffix range : event.ranges()) {
+                TopicImage topic = broker.view().image().topics().getTopic(range.topic());
+                if (topic != null && event.generation() <= link.generation()) {
+                    ends.put(
+                            new PartitionId(LinkView.id(topic.id()), range.partition()),
+                            before(event.generation(), range.suffixStart()));
+                }
+            }
+            notes.add(new Positions(ends));
+        }
+        return notes;
+    }
+
+    private static Position before(int generation, long offset) {
+        return new Position(offset, EpochBands.firstEpoch(generation) - 1);
+    }
+
+    /** A partition that is cut late belongs to the generation before the one that its link writes. */
+    private static boolean isPast(Link link, Stored stored) {
+        return stored.generation() < link.state().localBand() - 1;
+    }
+
+    private Map<String, Stored> stored(Link link) {
+        LinkView view = broker.view();
+        Map<String, Stored> all = new HashMap<>();
+        for (String name : view.attachmentNames(link.name())) {
+            if (name.startsWith(PREFIX)) {
+                view.attachment(link.name(), name, Stored.class).ifPresent(stored -> all.put(name, stored));
+            }
+        }
+        return all;
     }
 }

@@ -6,7 +6,6 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;
-import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.metadata.LeaderRecoveryState;
@@ -34,15 +34,26 @@ final class ElectedLineages {
     static final Duration EVERY = Duration.ofMillis(250);
     private static final String PREFIX = "elected.";
 
-    /** Of more sets of elections in one generation, the oldest go. */
-    private static final int MOST_STORED = 1000;
+    /** Of more notes or logs in one generation, the oldest go. */
+    private static final int MOST_NOTES = 1000;
+
+    static final int MOST_LOGS = 30_000;
+
+    /** An election parts a log from its copy near the end. A compacted log keeps every epoch that it ever had. */
+    private static final int STORED_ERAS = 4;
 
     private final Broker broker;
     private final Map<UnifiedLog, Elected> byLog = Collections.synchronizedMap(new WeakHashMap<>());
     private final Queue<Unstored> unstored = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Index index;
 
-    record Elected(PartitionId partition, int leaderEpoch, Lineage lineage) {}
+    record Elected(PartitionId partition, int leaderEpoch, Lineage lineage) {
+        Elected brief() {
+            List<Lineage.Era> eras = lineage.eras();
+            List<Lineage.Era> last = eras.subList(Math.max(0, eras.size() - STORED_ERAS), eras.size());
+            return new Elected(partition, leaderEpoch, new Lineage(lineage.start(), lineage.end(), last));
+        }
+    }
 
     record Stored(List<Elected> logs) {}
 
@@ -59,7 +70,7 @@ final class ElectedLineages {
         byLog.put(log, elected);
         PartitionRegistration state = Logs.registration(broker, log.topicPartition());
         if (state != null && state.leaderRecoveryState == LeaderRecoveryState.RECOVERING) {
-            unstored.add(new Unstored(log.topicPartition().topic(), elected));
+            unstored.add(new Unstored(log.topicPartition().topic(), elected.brief()));
         }
     }
 
@@ -78,23 +89,35 @@ final class ElectedLineages {
                     .toList();
             Map<String, String> changes = new HashMap<>();
             if (!own.isEmpty() && link.phase().writerSide()) {
-                changes.put(
-                        prefix(link) + System.currentTimeMillis() + "." + UUID.randomUUID(),
-                        Json.write(
-                                new Stored(own.stream().map(Unstored::elected).toList())));
+                for (String json :
+                        Attachments.notes(own.stream().map(Unstored::elected).toList(), Stored::new)) {
+                    changes.put(prefix(link) + System.currentTimeMillis() + "." + UUID.randomUUID(), json);
+                }
             }
             if (broker.isDriver()) {
                 names(view, link, PREFIX)
                         .filter(name -> !name.startsWith(prefix(link)))
                         .forEach(name -> changes.put(name, ""));
-                names(view, link, prefix(link))
-                        .sorted(Collections.reverseOrder())
-                        .skip(MOST_STORED)
+                surplus(
+                                names(view, link, prefix(link)).toList(),
+                                name -> view.attachment(link.name(), name, Stored.class)
+                                        .map(stored -> stored.logs().size())
+                                        .orElse(0))
                         .forEach(name -> changes.put(name, ""));
             }
             Attachments.store(broker, link, changes);
             unstored.removeAll(Set.copyOf(own));
         }
+    }
+
+    /** @param names oldest first */
+    static List<String> surplus(List<String> names, ToIntFunction<String> logs) {
+        int first = names.size();
+        int kept = 0;
+        while (first > 0 && names.size() - first < MOST_NOTES && kept < MOST_LOGS) {
+            kept += logs.applyAsInt(names.get(--first));
+        }
+        return names.subList(0, first);
     }
 
     /** Where a copy parts from a log, if that lies among its deleted records; NO_CONFLICT otherwise. */

@@ -49,6 +49,11 @@ final class Losses {
                 .filter(event -> event.generation() == generation);
     }
 
+    /** Blocks. Those of every generation. */
+    static List<Event> truncations(Broker broker, Link link) {
+        return broker.service(History.class).events(link.name(), Kind.TRUNCATION.word);
+    }
+
     static Steps.Gaps gaps(Broker broker, Link link) {
         return new Steps.Gaps(
                 recorded(broker, link, Kind.GAP)

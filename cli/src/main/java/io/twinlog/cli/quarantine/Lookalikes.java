@@ -23,7 +23,7 @@ final class Lookalikes {
      * Who wrote a record.
      *
      * @param producerId -1 if sequence numbers tell nothing, as in a transaction, which its application may repeat
-     * @param copyOf for a replay's copy, the generation of its original; otherwise -1
+     * @param copyOf for a replay's copy, the leader epoch of its original; otherwise -1
      */
     record Source(long producerId, int producerEpoch, int copyOf) {
         private static final Source UNKNOWN = new Source(-1, -1, -1);
@@ -34,9 +34,9 @@ final class Lookalikes {
                     : new Source(record.producerId(), record.producerEpoch(), -1);
         }
 
-        /** A retry can be lost in its turn and be replayed, but not in the generation that lost the first attempt. */
+        /** A retry can be lost in its turn and be replayed, but not under the leader that lost the first attempt. */
         private boolean mayRepeat(Source lost, Name name) {
-            return copyOf >= 0 ? copyOf != name.generation() : producerId < 0 || !equals(lost);
+            return copyOf >= 0 ? copyOf != name.leaderEpoch() : producerId < 0 || !equals(lost);
         }
     }
 
@@ -47,7 +47,7 @@ final class Lookalikes {
                     content,
                     record.timestamp(),
                     record.appendTime(),
-                    carried == null ? Source.of(record) : new Source(-1, -1, carried.generation()),
+                    carried == null ? Source.of(record) : new Source(-1, -1, carried.leaderEpoch()),
                     record.sequence());
         }
     }

@@ -1,7 +1,6 @@
 package io.twinlog.cli.quarantine;
 
 import io.twinlog.core.call.Quarantined.Saved;
-import io.twinlog.core.link.EpochBands;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -58,10 +57,6 @@ record Name(UUID topic, int leaderEpoch, long offset, long timestamp, long conte
 
     String text() {
         return topic + ":" + leaderEpoch + ":" + offset + ":" + timestamp + ":" + Long.toHexString(content);
-    }
-
-    int generation() {
-        return EpochBands.bandOf(leaderEpoch);
     }
 
     /** A digest of the partition, key, value and the application's headers: what a retry or a copy has in common with it. */

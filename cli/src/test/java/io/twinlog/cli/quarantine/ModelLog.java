@@ -38,6 +38,7 @@ final class ModelLog {
     private final List<Long> cuts = new ArrayList<>(List.of(0L));
 
     private int generation = 1;
+    private int elections;
     private long start;
     private long end;
 
@@ -94,7 +95,7 @@ final class ModelLog {
                 (short) producerEpoch,
                 producer < 0 ? RecordBatch.NO_SEQUENCE : sequence,
                 producer == REPLAY,
-                EpochBands.firstEpoch(generation));
+                EpochBands.firstEpoch(generation) + elections);
         batch.append(time, value.split("=", 2)[0].getBytes(UTF_8), value.getBytes(UTF_8), headers);
         batches.add(batch.build());
     }
@@ -102,7 +103,7 @@ final class ModelLog {
     private void endTransaction(boolean commits) {
         var marker = new EndTransactionMarker(commits ? ControlRecordType.COMMIT : ControlRecordType.ABORT, 0);
         batches.add(MemoryRecords.withEndTransactionMarker(
-                end++, 0, EpochBands.firstEpoch(generation), REPLAY, (short) 0, marker));
+                end++, 0, EpochBands.firstEpoch(generation) + elections, REPLAY, (short) 0, marker));
         cuts.add(end);
     }
 
@@ -112,8 +113,14 @@ final class ModelLog {
 
     /** What one generation kept, the next has too. */
     Range failOver(long cut) {
+        Range range = electUncleanly(cut);
+        generation++;
+        return range;
+    }
+
+    Range electUncleanly(long cut) {
         List<MemoryRecords> suffix = batches.subList((int) cut, batches.size());
-        Range range = Range.of("lost by " + generation++, cut, List.copyOf(suffix));
+        Range range = Range.of("lost by " + elections++, cut, List.copyOf(suffix));
         suffix.clear();
         end = cut;
         cuts.clear();

@@ -46,6 +46,21 @@ class RangeReplayTest {
     }
 
     @Test
+    void aRecordThatAnElectionLostAndItsRetryThatAFailoverLostAreWrittenOnce() {
+        for (boolean retryFirst : List.of(false, true)) {
+            ModelLog log = new ModelLog(false);
+            log.send(7, 0, 0, TIME, "a");
+            ModelLog.Range first = log.electUncleanly(0);
+            log.send(7, 0, 0, TIME, "a");
+            ModelLog.Range retry = log.failOver(0);
+            log.replay(retryFirst ? retry : first, true);
+            log.replay(retryFirst ? first : retry, true);
+
+            assertThat(log.committed()).containsExactly("a");
+        }
+    }
+
+    @Test
     void aRetryIsFoundBehindRecordsFromTheFutureAndCountsOnce() {
         ModelLog log = new ModelLog(false);
         Stream.of("a", "a", "b").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));

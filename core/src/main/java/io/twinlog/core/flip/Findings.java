@@ -49,10 +49,16 @@ final class Findings {
     CompletableFuture<Done> readGaps(Site site, Link link) {
         return site.call(Address.DRIVER, new Steps.ListGaps(link.at()), Site.QUICK)
                 .handle((read, failure) -> {
-                    gaps = failure == null ? read.ranges() : null;
-                    deletedEarly = failure == null && read.deletedEarly();
+                    if (failure == null) {
+                        add(read);
+                    }
                     return Done.DONE;
                 });
+    }
+
+    void add(Steps.Gaps read) {
+        gaps = read.ranges();
+        deletedEarly = read.deletedEarly();
     }
 
     /** Never fails, as with the gaps. */
@@ -120,6 +126,10 @@ final class Findings {
     /** The cuts so far. The rest of the partitions are pending. */
     Cuts toCuts(
             int generation, boolean lossy, boolean keepsTransactions, boolean takenBack, Set<PartitionId> partitions) {
+        if (deletedEarly) {
+            // A late cut replaces this, and so knows that its start counts.
+            uncut(partitions).forEach(pending -> starts.putIfAbsent(pending, new Position(0, -1)));
+        }
         return new Cuts(
                 generation,
                 lossy,

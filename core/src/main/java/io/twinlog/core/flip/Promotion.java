@@ -71,7 +71,11 @@ final class Promotion {
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
         Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
-                .thenCompose(cut -> found.starts.isEmpty() ? completedFuture(Done.DONE) : gaps)
+                .thenCompose(cut -> found.starts.isEmpty()
+                                && found.uncut(Rounds.partitions(job.site, link))
+                                        .isEmpty()
+                        ? completedFuture(Done.DONE)
+                        : gaps)
                 .thenRun(() -> found.keepStartsThatRanAhead(job.site.cluster.topics(link.name()), Set.of()))
                 .thenApply(cut -> found.toCuts(
                         generation,
