@@ -294,10 +294,20 @@ final class Aligner {
         int nextEpoch = end < source.end()
                 ? source.position(end + 1).leaderEpoch()
                 : plan.route().sourceEpoch();
-        copy.leader.shared(copy::mayChange, () -> EpochCheckpoints.dropEmptyEpoch(log, nextEpoch));
+        copy.leader.shared(copy::mayChange, () -> {
+            dropDeleted(log);
+            EpochCheckpoints.dropEmptyEpoch(log, nextEpoch);
+        });
         Tap tap = new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
         copy.attach(tap);
         tap.feed().add(tap);
+    }
+
+    /** What lies behind an empty log's start was never compared. A crash, or putting a copy back, would show it again. */
+    private static void dropDeleted(UnifiedLog log) {
+        if (log.size() > 0) {
+            Truncations.deleteSegmentsIfEmpty(log);
+        }
     }
 
     /** Returns the transactions that lose their commit. */

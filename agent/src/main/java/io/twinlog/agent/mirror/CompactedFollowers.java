@@ -3,6 +3,8 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
@@ -85,10 +87,11 @@ final class CompactedFollowers {
                 // A marker stays for as long as a tombstone.
                 long expiredMs = System.currentTimeMillis() - log.config().deleteRetentionMs;
                 return log.activeProducers().stream()
-                        .anyMatch(producer -> producer.currentTxnStartOffset() >= 0
-                                && producer.currentTxnStartOffset() < source.from()
-                                && producer.lastTimestamp() < expiredMs
-                                && !ended.contains(producer.producerId()));
+                                .anyMatch(producer -> producer.currentTxnStartOffset() >= 0
+                                        && producer.currentTxnStartOffset() < source.from()
+                                        && producer.lastTimestamp() < expiredMs
+                                        && !ended.contains(producer.producerId()))
+                        && !isRecent(log, expiredMs);
             }
             if (batch.isControlBatch()) {
                 ended.add(batch.producerId());
@@ -96,5 +99,23 @@ final class CompactedFollowers {
             next = batch.nextOffset();
         }
         return false;
+    }
+
+    /**
+     * A producer may stamp its records with a time long past, but its marker comes after all that this log holds. Other
+     * producers' clocks may be ahead, so those count only by a margin.
+     */
+    private static boolean isRecent(UnifiedLog log, long expiredMs) {
+        long recentMs = expiredMs + log.config().deleteRetentionMs / 2;
+        try {
+            for (var segment : log.logSegments()) {
+                if (segment.size() > 0 && segment.largestTimestamp() > recentMs) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,7 +47,9 @@ class LogSimulationTest {
             SimWeakening.UNSEEN_TAIL_GETS_NO_NOTE,
             1938L,
             SimWeakening.REFILL_ENDS_BEFORE_THE_POINT_MOVES,
-            1001600L);
+            1001600L,
+            SimWeakening.DELETED_RECORDS_STAY_UNCOMPARED,
+            4000796L);
 
     private record Failure(long seed, String story) {}
 
@@ -59,6 +62,7 @@ class LogSimulationTest {
         return Stream.of(
                 arguments(
                         SimWeakening.COPY_GOES_ON_WITH_ANOTHER_LEADER, "latest-value-kept", "CHANGE_LEADER_IN_A_COPY"),
+                arguments(SimWeakening.OLD_TIMESTAMPS_EMPTY_A_REPLICA, "replica-keeps-log", "RESTART_IN_A_BACKFILL"),
                 arguments(
                         SimWeakening.DELETED_TRANSACTION_STAYS_OPEN,
                         "open-transactions-end",
@@ -108,11 +112,26 @@ class LogSimulationTest {
                 .allMatch(failure -> failure.startsWith("elected-whole"));
     }
 
+    /** Expected to fail but for its waiver, with Twinlog's hooks and without. */
+    @ParameterizedTest
+    @CsvSource({
+        "FILE_AN_EPOCH_LATE, one-history, KEPT_TAIL_COUNTS, KEPT_TAIL_COUNTS_WITHOUT_HOOKS",
+        "MISS_A_TOMBSTONE, latest-value-kept, MISSED_TOMBSTONE_COUNTS, MISSED_TOMBSTONE_COUNTS_WITHOUT_HOOKS"
+    })
+    void knownIssueKafkasOwnReplicasDiffer(String scene, String promise, SimWeakening strict, SimWeakening stock)
+            throws Exception {
+        assertThat(failures(SimWeakening.NONE, scene)).isEmpty();
+        for (SimWeakening weakening : List.of(strict, stock)) {
+            assertThat(failures(weakening, scene)).isNotEmpty().allMatch(failure -> failure.startsWith(promise));
+        }
+    }
+
     /** journal/bugs/after-compaction.md has the schedules. */
     @Test
     void promisesHoldAfterALongOutage() throws Exception {
         try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
-            assertThat(LongStream.of(2013696, 2009449, 2017761, 3014407).mapToObj(simulation::run))
+            assertThat(LongStream.of(2013696, 2009449, 2017761, 3014407, 4000796)
+                            .mapToObj(simulation::run))
                     .allMatch(Optional::isEmpty);
         }
     }

@@ -33,4 +33,32 @@ final class SimMissedMarker {
         }
         writer.elect(cleaned);
     }
+
+    /** No marker can be missing: a replica restarts in a transaction whose records are stamped long ago, and meets a gap. */
+    static void stageBackfill(SimSchedule steps, SimWorld world, RandomGenerator random) {
+        SimCluster writer = world.writer;
+        SimBroker leader = writer.leader();
+        SimBroker restarted = writer.brokers.get(2);
+        if (!world.topic.compact) {
+            return;
+        }
+        world.answerBytes = Integer.MAX_VALUE;
+        world.transact(0, ControlRecordType.COMMIT);
+        world.begin(1, SimEdges.currentTimeMillis() - 3 * SimWorld.HOUR_MILLIS);
+        steps.rounds(5);
+        writer.crash(restarted, Optional.empty());
+        world.put(2, false);
+        world.put(2, false);
+        world.end(ControlRecordType.COMMIT);
+        steps.rounds(5);
+        world.doAllChores();
+        leader.run(() -> SimSchedule.roll(leader.log()));
+        steps.clean(leader, random);
+        writer.start(restarted);
+        long held = restarted.log().logEndOffset();
+        restarted.follow();
+        // An unclean election would now lose all of it.
+        SimPromises.require(
+                "replica-keeps-log", restarted.log().logEndOffset() >= held, () -> restarted + " was emptied");
+    }
 }

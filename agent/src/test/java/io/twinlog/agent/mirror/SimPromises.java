@@ -22,8 +22,11 @@ final class SimPromises {
     final SimLedger ledger = new SimLedger();
     /** Whether a writer's election chose a replica whose compaction relied on what it never got, or lost. Nothing mends that. */
     private boolean torn;
-    /** Whether Kafka itself has joined two histories on the writer. Nothing can be promised after that. */
-    boolean misledByKafka;
+    /** The discarded batches that Kafka itself has let a replica of the writer keep. */
+    private final Set<Entry> keptByKafka = new HashSet<>();
+
+    /** The offsets of the tombstones that each cluster's own cleaners have removed when their time was up. */
+    private final Map<SimCluster, Set<Long>> expiredTombstones = new HashMap<>();
 
     /** Whether an election on the standby has lost records. */
     boolean standbyLostRecords;
@@ -70,7 +73,7 @@ final class SimPromises {
         for (Entry held : ledger.read(broker.log())) {
             require(
                     "one-history",
-                    held.base < history.get(0).base || history.contains(held),
+                    held.base < history.get(0).base || history.contains(held) || keptByKafka.contains(held),
                     () -> broker + " has " + held + ", which did not precede its last batch");
         }
     }
@@ -102,8 +105,10 @@ final class SimPromises {
     void checkReplaced(SimBroker standby, List<Entry> before, boolean failoverWouldOpen) {
         SimBroker writer = standby.cluster.peer.leader();
         boolean wasPrefix = writer != null && ledger.history(writer.log()).containsAll(before);
-        // A copy that a restored writer can no longer vouch for goes to quarantine instead.
-        boolean unproven = restored && quarantined.containsAll(before);
+        // A copy that a restored writer can no longer vouch for goes to quarantine instead. No failover is possible
+        // then.
+        boolean unproven =
+                restored && standby.cluster.link().phase() == Phase.REJOINING && quarantined.containsAll(before);
         require(
                 "last-copy-kept",
                 failoverWouldOpen || unproven || !wasPrefix,
@@ -120,27 +125,18 @@ final class SimPromises {
     }
 
     /**
-     * A cleaner whose map is full starts the time of tombstones that it has not read. Hours later it removes one together
-     * with its value, and in any Kafka a replica that is being copied just then keeps the value.
-     *
      * @param before the records that a replica held before it compacted
      * @param expired the offsets of those whose time had run out
      */
     void compacted(SimBroker broker, Map<Long, Value> before, Set<Long> expired) {
-        if (broker.cluster.state().isr.length < broker.cluster.brokers.size()) {
-            Map<Long, Value> after = SimLedger.records(broker.log());
-            Set<Integer> removed = new HashSet<>();
-            before.forEach((offset, value) -> {
-                if (!after.containsKey(offset)
-                        && !removed.add(value.key())
-                        && value.tombstone()
-                        && expired.contains(offset)) {
-                    broker.cluster.brokers.stream()
-                            .filter(other -> !broker.cluster.isInSync(other))
-                            .forEach(other -> atRisk(other).merge(value.key(), offset + 1, Math::max));
-                }
-            });
-        }
+        Map<Long, Value> after = SimLedger.records(broker.log());
+        expired.stream()
+                .filter(offset -> before.get(offset).tombstone() && !after.containsKey(offset))
+                .forEach(expiredIn(broker.cluster)::add);
+    }
+
+    private Set<Long> expiredIn(SimCluster cluster) {
+        return expiredTombstones.computeIfAbsent(cluster, absent -> new HashSet<>());
     }
 
     private Map<Integer, Long> atRisk(SimBroker replica) {
@@ -177,20 +173,31 @@ final class SimPromises {
             List<Entry> history = ledger.history(log);
             ledger.read(follower.log()).stream()
                     .filter(entry -> !history.contains(entry) && !suffixes.contains(entry))
-                    .findFirst()
-                    .ifPresent(tail -> misledByKafka |= history.stream()
-                            .anyMatch(entry -> entry.base == tail.base
-                                    && entry.epoch
-                                            != log.leaderEpochCache()
-                                                    .epochForOffset(entry.base)
-                                                    .orElse(-1)));
+                    .filter(tail -> history.stream()
+                            .anyMatch(entry -> entry.base <= tail.base
+                                    && tail.base < entry.next
+                                    && entry.epoch > tail.epoch
+                                    && log.leaderEpochCache()
+                                                    .epochForOffset(tail.base)
+                                                    .orElse(-1)
+                                            <= tail.epoch))
+                    .forEach(tail -> {
+                        keptByKafka.add(tail);
+                        // A part of a transaction can change the fate of any key's record.
+                        IntStream.range(0, SimWorld.KEYS)
+                                .filter(key -> tail.producer >= 0
+                                        || tail.records.values().stream().anyMatch(value -> value.key() == key))
+                                .forEach(key -> atRisk(follower).merge(key, tail.next, Math::max));
+                    });
         }
     }
 
     /** In any Kafka, a follower that is being copied keeps a value if its next leader has removed the tombstone already. */
     void noteMissedTombstones(SimBroker follower, SimBroker leader) {
         UnifiedLog log = leader.log();
-        if (log.config().compact && leader.cluster.holdsLease && !leader.cluster.isInSync(follower)) {
+        if (follower.log().isEmpty()) {
+            atRisk(follower).clear();
+        } else if (log.config().compact && !leader.cluster.isInSync(follower)) {
             Map<Long, Value> committed = SimLedger.committed(ledger.history(log));
             Map<Long, Value> held = SimLedger.records(log);
             Map<Integer, Long> last = new HashMap<>();
@@ -199,6 +206,7 @@ final class SimPromises {
                 long offset = last.getOrDefault(key, -1L);
                 if (offset >= follower.log().logEndOffset()
                         && committed.get(offset).tombstone()
+                        && expiredIn(leader.cluster).contains(offset)
                         && !held.containsKey(offset)) {
                     atRisk(follower).merge(key, offset + 1, Math::max);
                 }
@@ -356,6 +364,13 @@ final class SimPromises {
                 "open-transactions-end",
                 log.lastStableOffset() == log.logEndOffset() || unknownToWriter,
                 () -> replica + " is stable only up to " + log.lastStableOffset());
+        checkValues(writer, replica);
+    }
+
+    /** For a replica that is level with the writer. */
+    void checkValues(SimBroker writer, SimBroker replica) {
+        UnifiedLog log = replica.log();
+        List<Entry> history = ledger.history(writer.log());
         long start = Math.max(
                 history.get(0).base, Math.max(log.logStartOffset(), writer.log().logStartOffset()));
         Map<Long, Value> expected = SimLedger.committed(history);

@@ -83,6 +83,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         ACCEPT_RESTORE_AND_UPGRADE(0),
         ELECT_A_HALF_COPIED_WRITER(0),
         CHANGE_LEADER_IN_A_COPY(0),
+        RESTART_IN_A_BACKFILL(0),
+        FILE_AN_EPOCH_LATE(0),
+        MISS_A_TOMBSTONE(0),
         DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER(0);
 
         final int weight;
@@ -129,10 +132,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             world.converge();
             return List.of();
         } catch (SimPromises.Broken broken) {
-            if (world.promises.misledByKafka
-                    && broken.getMessage().matches("(?s)(one-history|same-offsets|latest-value-kept):.*")) {
-                return List.of();
-            }
             story.add(0, broken.getMessage());
         } catch (RuntimeException e) {
             story.add(
@@ -193,6 +192,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
             case CHANGE_LEADER_IN_A_COPY -> SimMissedMarker.stage(this, world, random);
+            case RESTART_IN_A_BACKFILL -> SimMissedMarker.stageBackfill(this, world, random);
+            case FILE_AN_EPOCH_LATE -> new SimKafkasFaults(this, world, random).fileAnEpochLate();
+            case MISS_A_TOMBSTONE -> new SimKafkasFaults(this, world, random).missATombstone();
             case WAIT_HOURS -> waitHours();
             case BACK_UP -> backup = world.isFlipping() || world.writerWasRestored ? backup : world.writer.backup();
             case RESTORE -> restore(random);

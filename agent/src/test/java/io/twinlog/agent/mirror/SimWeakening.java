@@ -48,13 +48,19 @@ enum SimWeakening {
     EPOCHS_END_A_RESTORED_WRITERS_DOUBT("SourceLogs$Followed.isUnlike"),
     RESTORED_WRITER_MOVES_THE_START("Copy.awaitsChoice"),
     EARLIER_ACCEPTANCE_IS_UNKNOWN("EarlierAcceptances.store"),
-    // These two take out no fix, but the waiver for keys that an unclean election tears.
+    // These take out no fix, but the waiver for one of Kafka's own faults.
+    KEPT_TAIL_COUNTS("SimPromises.noteReturn"),
+    KEPT_TAIL_COUNTS_WITHOUT_HOOKS("SimPromises.noteReturn", MirroringHooks.ALL),
+    MISSED_TOMBSTONE_COUNTS("SimPromises.noteMissedTombstones"),
+    MISSED_TOMBSTONE_COUNTS_WITHOUT_HOOKS("SimPromises.noteMissedTombstones", MirroringHooks.ALL),
     TORN_KEYS_COUNT("SimPromises.excuse"),
     TORN_KEYS_COUNT_WITHOUT_HOOKS("SimPromises.excuse", MirroringHooks.ALL),
     REFILL_ENDS_BEFORE_THE_POINT_MOVES("Refills.guardsAbsentReplica"),
     DEPOSED_WRITER_COMPACTS("Cleaning.mayBeDeposed"),
     NEW_COPY_ALLOWS_COMPACTION("Cleaning.mayPutBack"),
     COPY_GOES_ON_WITH_ANOTHER_LEADER("CompactedFollowers.mayMissMarker"),
+    OLD_TIMESTAMPS_EMPTY_A_REPLICA("CompactedFollowers.isRecent"),
+    DELETED_RECORDS_STAY_UNCOMPARED("Aligner.dropDeleted"),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */

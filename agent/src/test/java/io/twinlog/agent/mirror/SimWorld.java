@@ -122,17 +122,35 @@ final class SimWorld {
                         : MemoryRecords.withRecords(offset, Compression.NONE, epoch, records));
     }
 
+    void put(int key, boolean tombstone) {
+        SimBroker leader = openLeader();
+        var record =
+                new SimpleRecord(SimEdges.currentTimeMillis(), new byte[] {(byte) key}, tombstone ? null : new byte[1]);
+        append(
+                leader,
+                MemoryRecords.withRecords(
+                        leader.log().logEndOffset(), Compression.NONE, writer.state().leaderEpoch, record));
+    }
+
     /** One whole transaction of the first producer. */
     void transact(int key, ControlRecordType outcome) {
+        begin(key, SimEdges.currentTimeMillis());
+        end(outcome);
+    }
+
+    void begin(int key, long timestamp) {
         SimBroker leader = openLeader();
-        var record = new SimpleRecord(SimEdges.currentTimeMillis(), new byte[] {(byte) key}, new byte[1]);
+        var record = new SimpleRecord(timestamp, new byte[] {(byte) key}, new byte[1]);
         long offset = leader.log().logEndOffset();
         int epoch = writer.state().leaderEpoch;
         append(
                 leader,
                 MemoryRecords.withTransactionalRecords(
                         offset, Compression.NONE, producer(0), (short) 0, 0, epoch, record));
-        end(leader, producer(0), outcome);
+    }
+
+    void end(ControlRecordType outcome) {
+        end(openLeader(), producer(0), outcome);
     }
 
     SimpleRecord[] records(RandomGenerator random) {
@@ -431,11 +449,7 @@ final class SimWorld {
         for (int number = 0; number < PRODUCERS; number++) {
             end(leader, producer(number), ControlRecordType.COMMIT);
         }
-        var last = new SimpleRecord(SimEdges.currentTimeMillis(), new byte[] {KEYS}, new byte[1]);
-        append(
-                leader,
-                MemoryRecords.withRecords(
-                        leader.log().logEndOffset(), Compression.NONE, writer.state().leaderEpoch, last));
+        put(KEYS, false);
         return true;
     }
 
