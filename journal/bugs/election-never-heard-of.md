@@ -14,8 +14,12 @@ The standby has received the same bytes as if there had been no election.
 
 ## Fix
 
-None is possible while a writer may go on without its standby. Stopping it after an election until the standby has followed would break that promise. The witness keeps nothing on disk, so it cannot
-carry the news. The records that are kept were acknowledged, and the rejoin quarantines the others.
+None can work. Take two runs in which the standby has offsets 0 to 99 and the writer then loses its standby and its witness for good. In one the writer keeps its log. In the other it loses power,
+and its disk keeps only the first N, for any N. The standby and the witness receive the same in both, so a failover cuts both at the same offset. In the first it must keep all 100, which were acknowledged
+and had crossed. In the second only a cut at N or below is a prefix, and N may be 0.
+
+No rule for the writer changes that, since a loss of power asks nobody. A witness with a disk, or a writer that stays closed after an election, still leaves these two runs. Where the news could
+get through, acting on it would drop acknowledged records of which the standby has the last copy. As it is, those are kept, and the rejoin quarantines the others.
 
 ## Test
 

@@ -15,11 +15,11 @@ The transactions of all generations were judged together, before any was written
 ## Fix
 
 Each loss is judged after the one before it is written, so the writer's log decides, also for a copy without room for its name. A transaction takes each record once,
-even if two leaders saved it; that was found by reading, and has no test. A dry run remembers what it would have written.
+even if two leaders saved it; that was found by reading. A dry run remembers what it would have written.
 
 ## Test
 
-`cases/replay/replays_across_failovers.py`.
+`cases/replay/replays_across_failovers.py`, and `RangeReplayTest` for the two leaders.
 
 ## Cost
 

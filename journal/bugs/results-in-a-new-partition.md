@@ -20,7 +20,7 @@ So does a partition that no leader on the standby copies, once the writer has ad
 
 ## Test
 
-The case `results_in_a_new_partition`, and `CausesTest`.
+The case `results_in_a_new_partition`, and `CausesTest`, whose test of a partition that no leader copies fails without that rule.
 
 ## Cost
 

@@ -16,9 +16,17 @@ Waivers were added as seeds failed.
 
 They were narrowed, and [an independent reading](../changed-tests-0.3.1.md) then found five more places that were too wide, which were narrowed too. What then failed is in [rare-schedules.md](rare-schedules.md) and [after-compaction.md](after-compaction.md).
 
+Three were narrowed once more:
+
+| Waiver | It excused | It excuses |
+|---|---|---|
+| A leader files an epoch late | Any differing history or value in that schedule | The batches that a replica of the writer keeps in that gap, and their keys |
+| A tombstone expires during a copy | That key on every replica out of sync, or after any removal of its tombstone | A replica that holds the value and has yet to reach the tombstone, which its own cluster's cleaner removed when due |
+| A copy that a restored writer cannot vouch for | Its emptying, until the rejoin ended | The same only while the standby rejoins, when no failover is possible |
+
 ## Test
 
-`LogSimulationTest`, which takes fixes out and must fail without each.
+`LogSimulationTest`, which takes fixes out and must fail without each. It also shows the first two faults, and the torn keys, on Kafka's classes with no hook.
 
 ## Cost
 

@@ -119,25 +119,34 @@ final class Replayer {
     }
 
     private void replayTogether(List<Unit> units) {
-        Map<Key, Map<Name, ReplayRound.Item>> groups = new LinkedHashMap<>();
         Map<String, Saved> ranges = new TreeMap<>();
-        for (Unit unit : units) {
-            groups.put(unit.key, new LinkedHashMap<>());
-            unit.ranges.forEach(saved -> ranges.put(saved.id(), saved));
-        }
+        units.forEach(unit -> unit.ranges.forEach(saved -> ranges.put(saved.id(), saved)));
+        round(
+                held(List.copyOf(ranges.values())),
+                ofProducers(units),
+                (judged, round) -> items(units, judged).forEach(round::offer));
+    }
+
+    private static Predicate<LostRecord> ofProducers(List<Unit> units) {
         Set<Long> producers = units.stream().map(unit -> unit.key.producerId()).collect(Collectors.toSet());
-        Predicate<LostRecord> wanted =
-                record -> record.transaction() != null && producers.contains(record.producerId());
-        round(held(List.copyOf(ranges.values())), wanted, (judged, round) -> {
-            judged.forEach(range -> range.reader.forEach(record -> {
-                var group = wanted.test(record) ? groups.get(Key.of(range.saved, record)) : null;
-                if (group != null) {
-                    // Two leaders of a partition may each have saved it.
-                    group.putIfAbsent(range.name(record), new ReplayRound.Item(range, record));
-                }
-            }));
-            groups.values().forEach(group -> round.offer(List.copyOf(group.values())));
-        });
+        return record -> record.transaction() != null && producers.contains(record.producerId());
+    }
+
+    /** The records of each unit. */
+    static List<List<ReplayRound.Item>> items(List<Unit> units, List<RangeReplay> ranges) {
+        Map<Key, Map<Name, ReplayRound.Item>> groups = new LinkedHashMap<>();
+        units.forEach(unit -> groups.put(unit.key, new LinkedHashMap<>()));
+        Predicate<LostRecord> wanted = ofProducers(units);
+        ranges.forEach(range -> range.reader.forEach(record -> {
+            var group = wanted.test(record) ? groups.get(Key.of(range.saved, record)) : null;
+            if (group != null) {
+                // Two leaders of a partition may each have saved it.
+                group.putIfAbsent(range.name(record), new ReplayRound.Item(range, record));
+            }
+        }));
+        return groups.values().stream()
+                .map(group -> List.copyOf(group.values()))
+                .toList();
     }
 
     private void round(

@@ -61,6 +61,25 @@ class RangeReplayTest {
     }
 
     @Test
+    void aTransactionThatTwoLeadersSavedIsWrittenOnce() {
+        ModelLog log = new ModelLog(false);
+        Stream.of("a", "b").forEach(value -> log.commit(TIME, value));
+        ModelLog.Range suffix = log.failOver(0);
+        List<RangeReader> saves = List.of(suffix.twin(2).reader(), suffix.reader());
+        LostTransactions survey = new LostTransactions();
+        saves.forEach(survey::read);
+
+        var items = Replayer.items(
+                survey.with(Set.of(LostRecord.COMMITTED)),
+                saves.stream().map(RangeReplay::new).toList());
+
+        assertThat(items.stream()
+                        .flatMap(List::stream)
+                        .map(item -> new String(item.record().value(), UTF_8)))
+                .containsExactly("a", "b");
+    }
+
+    @Test
     void aRetryIsFoundBehindRecordsFromTheFutureAndCountsOnce() {
         ModelLog log = new ModelLog(false);
         Stream.of("a", "a", "b").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
