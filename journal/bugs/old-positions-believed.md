@@ -15,7 +15,7 @@ Sarama repeats the epoch that it fetched, so members were believed whatever thei
 
 ## Fix
 
-No epoch from before a failover is handed out, so one proves an old position, and is lowered whoever sends it. The doubt has no end in time.
+No epoch from before a failover is handed out, so one proves an old position, and is lowered whoever sends it, [Sarama apart](sarama-held-at-the-cut.md). The doubt has no end in time.
 K45's commits cannot be told from K4's, so they are still refused. The manual gives the one command that ends that.
 
 ## Test
@@ -24,4 +24,4 @@ K45's commits cannot be told from K4's, so they are still refused. The manual gi
 
 ## Cost
 
-After any failover, a new group's bare commit without an epoch is refused until its sender reads the group. A Sarama consumer that fetched an old epoch from release 0.3.0, and has not yet committed past the cut, is held there until it fetches again.
+After any failover, a new group's bare commit without an epoch is refused until its sender reads the group. A Sarama consumer that does not give its name, fetched an old epoch above 0 from release 0.3.0, and has not yet committed past the cut, is held there until it fetches again.

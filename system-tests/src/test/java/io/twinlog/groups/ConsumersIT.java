@@ -361,7 +361,7 @@ class ConsumersIT {
         short latest = ApiKeys.OFFSET_COMMIT.latestVersion();
         for (ApiKeys read : List.of(ApiKeys.OFFSET_FETCH, ApiKeys.DESCRIBE_GROUPS)) {
             for (short version : read.allVersions()) {
-                try (KafkaConnection client = connect(WEST, Node.CLIENTS)) {
+                try (KafkaConnection client = Clients.as("librdkafka", connect(WEST, Node.CLIENTS))) {
                     client.exchange(about("app-assigned").request(read, version, Map.of()), LIMIT);
 
                     assertThat(commit(client, "app-assigned", latest, 150, oldEpoch))
@@ -377,6 +377,15 @@ class ConsumersIT {
                 }
             }
         }
+    }
+
+    @Test
+    @Order(11)
+    void saramasCommitsPassTheCutOnceItsGroupIsBack() {
+        var sarama = new SaramaCommits(west, () -> connect(WEST, Node.DIRECT), ORDERS, ordersId, CUT);
+        sarama.epochsCountAsNone("sarama", oldEpoch + 1);
+        sarama.epochsCountAsNone("", 0);
+        sarama.aTransactionIsBelievedIfAMemberHoldsItsPartition();
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 
@@ -14,7 +15,13 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
  * @param memberEpoch the member's epoch or generation; negative if the committer is no member
  */
 record CommitRequest(String group, String memberId, int memberEpoch, boolean transactional, List<Entry> entries) {
-    record Entry(Slot slot, Position position, Consumer<Position> lower) {}
+    record Entry(Slot slot, Position position, Consumer<Position> lower, IntConsumer setEpoch) {
+        /** Kafka then stores none either. */
+        Entry withoutEpoch() {
+            setEpoch.accept(-1);
+            return new Entry(slot, new Position(position.offset(), -1), lower, setEpoch);
+        }
+    }
 
     static CommitRequest of(OffsetCommitRequestData request) {
         List<Entry> entries = new ArrayList<>();
@@ -25,7 +32,8 @@ record CommitRequest(String group, String memberId, int memberEpoch, boolean tra
                                 new Position(each.committedOffset(), each.committedLeaderEpoch()),
                                 to -> each.setCommittedOffset(to.offset())
                                         .setCommittedLeaderEpoch(to.leaderEpoch())
-                                        .setCommittedMetadata("")))));
+                                        .setCommittedMetadata(""),
+                                each::setCommittedLeaderEpoch))));
         return new CommitRequest(
                 request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), false, entries);
     }
@@ -39,7 +47,8 @@ record CommitRequest(String group, String memberId, int memberEpoch, boolean tra
                                 new Position(each.committedOffset(), each.committedLeaderEpoch()),
                                 to -> each.setCommittedOffset(to.offset())
                                         .setCommittedLeaderEpoch(to.leaderEpoch())
-                                        .setCommittedMetadata("")))));
+                                        .setCommittedMetadata(""),
+                                each::setCommittedLeaderEpoch))));
         return new CommitRequest(
                 request.groupId(), request.memberId(), request.generationIdOrMemberEpoch(), true, entries);
     }

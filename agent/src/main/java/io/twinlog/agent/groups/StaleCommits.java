@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.CommitLimit;
 import io.twinlog.core.groups.GroupMark;
@@ -62,7 +63,7 @@ final class StaleCommits {
         List<Slot> refused = new ArrayList<>();
         for (CommitRequest.Entry entry : request.entries()) {
             Log log = Log.of(shard, entry.slot());
-            if (log != null && judge(shard, log, connection, request, entry, unknown) == Verdict.REFUSE) {
+            if (log != null && judge(shard, log, client, request, entry, unknown) == Verdict.REFUSE) {
                 refused.add(entry.slot());
             }
         }
@@ -88,10 +89,15 @@ final class StaleCommits {
     private Verdict judge(
             Shard shard,
             Log log,
-            String connection,
+            RequestContext client,
             CommitRequest request,
-            CommitRequest.Entry entry,
+            CommitRequest.Entry sent,
             List<BandEnds.Question> unknown) {
+        String connection = client.connectionId;
+        int epoch = sent.position().leaderEpoch();
+        boolean misleads = EpochBands.bandOf(epoch) < log.failover().generation()
+                && !Verdict.isOfLastRecord(epoch, client.clientInformation.softwareName());
+        CommitRequest.Entry entry = misleads ? sent.withoutEpoch() : sent;
         Commit present = StoredOffsets.served(shard, request.group(), entry.slot());
         Commit unchecked = present == null && shard.knowsNotes() ? shard.offset(request.group(), entry.slot()) : null;
         if (unchecked != null && entry.position().offset() <= unchecked.offset()) {
@@ -130,6 +136,9 @@ final class StaleCommits {
             end = end(log, -1, unknown);
         }
         Verdict verdict = end == null ? Verdict.STORE : Verdict.of(position, end.offset(), stored, sender);
+        if (verdict == Verdict.REFUSE && present != null && isForMember(shard, client, request, entry.slot())) {
+            return Verdict.STORE;
+        }
         if (verdict != Verdict.STORE && position.leaderEpoch() < 0) {
             committers.doubt(shard.link(), connection, request, entry);
         }
@@ -139,7 +148,19 @@ final class StaleCommits {
         return verdict;
     }
 
-    /** Sarama gives every commit the epoch that it once fetched, which then says nothing of where it has read. */
+    /**
+     * Sarama's transactions name no member. A classic member that holds the partition has fetched its offset since the
+     * failover, though perhaps from another coordinator, or before a later switchover.
+     */
+    private static boolean isForMember(Shard shard, RequestContext client, CommitRequest request, Slot slot) {
+        if (!request.transactional() || request.byMember() || SequenceGaps.isJava(client) || !shard.covers(slot)) {
+            return false;
+        }
+        String holder = shard.holders(request.group()).get(slot);
+        return holder != null && Memberships.isClassic(shard.group(request.group()), holder);
+    }
+
+    /** A Sarama that does not give its name is known by repeating an epoch that release 0.3.0 handed out. */
     private static boolean isEcho(Position committed, Position stored, Position end) {
         return committed.leaderEpoch() >= 0
                 && committed.leaderEpoch() == stored.leaderEpoch()

@@ -37,6 +37,16 @@ public enum Verdict {
         return stored > end ? STORE : sender == Sender.KEPT_MEMBER ? LOWER : REFUSE;
     }
 
+    /**
+     * Whether a commit's epoch tells where its sender has read. Sarama repeats the one that it fetched with its offset, or
+     * leaves the field at 0. Older versions do not give their name.
+     *
+     * @param software as Kafka has it for the connection
+     */
+    public static boolean isOfLastRecord(int epoch, String software) {
+        return !software.equals("sarama") && !(epoch == 0 && software.equals("unknown"));
+    }
+
     /** Whether it is stored wherever the cut lies. */
     public static boolean isBelieved(Position committed, long stored, Sender sender) {
         return committed.offset() <= stored || (committed.leaderEpoch() < 0 && sender == Sender.UP_TO_DATE);

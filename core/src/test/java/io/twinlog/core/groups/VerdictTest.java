@@ -36,6 +36,15 @@ class VerdictTest {
     }
 
     @Test
+    void onlySaramasEpochsAndAnUnnamedClientsZeroSayNothing() {
+        assertThat(Verdict.isOfLastRecord(3, "sarama")).isFalse();
+        assertThat(Verdict.isOfLastRecord(0, "unknown")).isFalse();
+        assertThat(Verdict.isOfLastRecord(3, "unknown")).isTrue();
+        assertThat(Verdict.isOfLastRecord(0, "apache-kafka-java")).isTrue();
+        assertThat(Verdict.isOfLastRecord(0, "kgo")).isTrue();
+    }
+
+    @Test
     void aKeptMembersFirstCommitGivesItsGroupTheCut() {
         assertThat(Verdict.of(NO_EPOCH, CUT, -1, Sender.KEPT_MEMBER)).isEqualTo(Verdict.LOWER);
     }
