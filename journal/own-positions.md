@@ -25,8 +25,8 @@ Nothing that it sends says how far the application has got. So two consumers tha
 So each answer skips, delivers records that no longer exist, or repeats without bound.
 
 The leader could still catch the first fetch past the cut, and answer "out of range" and then "the cut". That would turn the skip into a delivery of lost records. But that fetch is also what a dismissed member sends, on the same connection, when it
-is later given the partition with a committed offset past the cut. Sending that one back would repeat an exactly-once pipeline's results. A new leader epoch would make the client show which it is, but at the price of an election for each
-such fetch, and the lost records would have been delivered by then. Neither was built.
+is later given the partition with a committed offset past the cut. Sending that one back would repeat an exactly-once pipeline's results. A new leader epoch makes the client show which it is, and for Java
+[that is done](bugs/own-positions.md). librdkafka would then hear of the truncation, and drop its queue after all.
 
 ## Groups that have never committed
 

@@ -1,7 +1,7 @@
 # Consumers that are not dismissed skip records, or results
 
 IDs: K3, history-5
-State: open
+State: fixed for Java's paused consumers; open for librdkafka and for pipelines
 Found by: a model testing consumers and groups
 
 ## How it showed
@@ -10,9 +10,14 @@ With `assign()`, librdkafka skipped 799 surviving records, a paused Java consume
 
 ## Cause
 
-[No answer of a broker](../own-positions.md) makes such a client drop its buffer and go back.
+librdkafka checks its fetcher's position, and drops its whole queue at a truncation. Java checks the application's, and a paused consumer then delivers a buffer that reaches past the cut.
+[No answer to that check](../own-positions.md) serves every client.
 
 ## Fix
+
+A Java consumer that has passed a check with an old epoch next fetches at or below the cut, unless it has sought or had such a buffer. The leader refuses any other fetch on that connection, and asks for a new leader epoch (`OldBuffers`).
+The client then checks its position again, and goes back only if its last record is lost. The same is done if the connection closes before a fetch.
+Left over: it still delivers the lost records in its buffer. And it skips if it loses that connection and fetches on another within a quarter of a second.
 
 A gap in the offsets after the cut mended K3 in a trial. But the rejoin then kept 300 lost records while `check` passed, an idle group lagged by 2^33, and what it stores is permanent. It does nothing for history-5.
 Refusing the pipeline's commit would not help, since its next one passes the same inputs.
@@ -25,4 +30,8 @@ The failover's runbook has the steps that keep these applications right.
 
 ## Test
 
-`cases/groups/own_positions.py`, expected to fail.
+`cases/groups/paused_buffers.py`. `cases/groups/own_positions.py` is expected to fail.
+
+## Cost
+
+One more leader epoch for each partition in which such a consumer has an old buffer, seeks past the cut before it fetches, or closes.

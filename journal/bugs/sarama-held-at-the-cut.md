@@ -7,7 +7,7 @@ Found by: a model reading the changed tests, and Sarama's source
 ## How it showed
 
 After a failover, every offset that Sarama committed in a transaction was acknowledged, and the cut was stored in its place. So a pipeline would repeat all its results since the failover at each restart.
-This was staged with requests built as Sarama 1.60.1 builds them. Sarama itself was not run. Release 0.3.0 believed such a commit once the group's offsets had been fetched.
+This was staged with requests built as Sarama 1.60.1 builds them. Sarama itself was not run, so no real client has shown the bug or the fix. Release 0.3.0 believed such a commit once the group's offsets had been fetched.
 
 ## Cause
 

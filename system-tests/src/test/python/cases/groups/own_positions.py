@@ -1,12 +1,12 @@
-"""Consumers that a failover does not dismiss have fetched past the cut and delivered little: librdkafka with assign(), a
-librdkafka member that never commits, and a paused Java consumer with assign(). None may skip a record of the new log. A
-pipeline that uses assign() must redo the results that the failover lost."""
+"""Consumers that a failover does not dismiss have fetched past the cut and delivered little: librdkafka with assign(), and a
+librdkafka member that never commits. Neither may skip a record of the new log. A pipeline that uses assign() must redo
+the results that the failover lost."""
 
 import time
 
 from confluent_kafka import TopicPartition
 
-from lib import Java, main, missing, named, need, pair, read, until, write
+from lib import main, missing, named, need, pair, read, until, write
 from polling import Polling, finish, stored
 from relays import Relay
 
@@ -30,16 +30,14 @@ def check():
         assigned = Polling(p.clients, "assigned", lambda c: c.assign([TopicPartition("t", 0, 0)]), "kept")
         never = {"enable.auto.commit": False, "auto.offset.reset": "earliest", "session.timeout.ms": 300000}
         member = Polling(p.clients, "member", lambda c: c.subscribe(["t"]), "kept", **never)
-        java = Java(p, "java", "Assigned", p.clients, "java")
-        until(lambda: assigned.busy and member.busy and java.lines, "their first records", 120)
+        until(lambda: assigned.busy and member.busy, "their first records", 120)
         p.fail_over()
         write(p.west, "t", named("new", 0, 1000))
         # Long enough for each to check its position.
         time.sleep(20)
         assigned.busy = member.busy = False
-        java.tell("go")
         relay.work(30)
-        seen = {"librdkafka": assigned.seen, "member": member.seen, "Java": java.lines}
+        seen = {"librdkafka": assigned.seen, "member": member.seen}
         finish(p.west, "t", seen.values())
         relay.reaches("committed 100")
         log = [value for value in read(p.west, "t") if value != "end"]

@@ -48,6 +48,7 @@ public final class Groups implements Component {
     private static final long SHARE_WAIT_MILLIS = 1000;
     private static final Duration SHARE_PAUSE = Duration.ofSeconds(1);
     private static final Duration RESET_PAUSE = Duration.ofSeconds(1);
+    private static final Duration BUFFER_PAUSE = Duration.ofMillis(250);
     private static final Duration SAMPLE_PAUSE = Duration.ofMillis(500);
     private static final Duration RENEWAL_PAUSE = Duration.ofSeconds(1);
     private static final Duration REVIEW_PAUSE = Duration.ofSeconds(1);
@@ -60,6 +61,7 @@ public final class Groups implements Component {
     private final ShareGroups shareGroups;
     private final LostStarts lostStarts;
     private final Resets resets;
+    private final OldBuffers oldBuffers;
     private final EarlyMarkers earlyMarkers;
     private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
 
@@ -74,6 +76,7 @@ public final class Groups implements Component {
         gate = new GroupGate(broker, this::coordinatorOf);
         lostStarts = new LostStarts(broker);
         resets = new Resets(broker, lostStarts);
+        oldBuffers = new OldBuffers(broker);
         earlyMarkers = new EarlyMarkers(broker);
 
         shareGroups = new ShareGroups(broker, this::coordinatorOf);
@@ -138,6 +141,7 @@ public final class Groups implements Component {
                                 .map(Keeper::coordinator)
                                 .toList()));
         broker.threads().repeat("owed-resets", RESET_PAUSE, resets::expire);
+        broker.threads().repeat("old-buffers", BUFFER_PAUSE, oldBuffers::review);
         broker.threads().repeat("lost-starts", SAMPLE_PAUSE, lostStarts::sample);
         broker.threads().repeat("outdated-notes", LEFTOVER_PAUSE, this::sweepNotes);
         broker.threads()

@@ -1,0 +1,154 @@
+package io.twinlog.agent.groups;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.producers.SequenceGaps;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Makes a Java consumer check its position again once it has delivered a buffer from before a failover. A paused one passes
+ * its check below the cut, and the buffer then takes it past. So its next fetch lies past the cut, as after a sound seek.
+ * A new leader epoch tells the two apart: the client checks again, and goes back only if its last record is lost.
+ */
+final class OldBuffers {
+    private static final Logger LOG = LoggerFactory.getLogger(OldBuffers.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /**
+     * A check of an earlier generation's position, which no fetch has followed yet.
+     *
+     * @param end where that generation's records end
+     * @param lossy whether the last flip was a failover
+     */
+    private record Check(int leaderEpoch, long end, boolean lossy, boolean overrun) {}
+
+    private final Broker broker;
+    private final Map<String, Map<PartitionId, Check>> byConnection = new ConcurrentHashMap<>();
+
+    OldBuffers(Broker broker) {
+        this.broker = broker;
+        broker.requests().after(ApiKeys.OFFSET_FOR_LEADER_EPOCH, this::checked);
+        broker.requests().before(ApiKeys.FETCH, this::fetching);
+    }
+
+    private AbstractResponse checked(Request request, AbstractResponse response) {
+        var checks = request.body(OffsetsForLeaderEpochRequest.class);
+        if (checks.replicaId() >= 0 || !SequenceGaps.isJava(request.context())) {
+            return response;
+        }
+        LinkView view = broker.view();
+        for (var topic : ((OffsetsForLeaderEpochResponse) response).data().topics()) {
+            TopicImage named = view.image().topics().getTopic(topic.topic());
+            for (var answer : topic.partitions()) {
+                if (named != null && answer.errorCode() == Errors.NONE.code()) {
+                    note(
+                            request.context().connectionId,
+                            new PartitionId(LinkView.id(named.id()), answer.partition()),
+                            check(view, new TopicPartition(topic.topic(), answer.partition()), answer.leaderEpoch()));
+                }
+            }
+        }
+        return response;
+    }
+
+    /** Null if nothing that followed a record of that epoch can have been lost. */
+    private @Nullable Check check(LinkView view, TopicPartition name, int epoch) {
+        Link link = view.linkOfTopic(name.topic());
+        var partition = broker.server().replicaManager().onlinePartition(name);
+        if (link == null || epoch < 0 || !link.phase().takesWrites() || partition.isEmpty()) {
+            return null;
+        }
+        boolean lossy = view.cuts(link).filter(Cuts::lossy).isPresent();
+        int band = EpochBands.bandOf(epoch);
+        Position end = band < link.generation() - (lossy ? 0 : 1) ? BandEnds.of(partition.get(), band) : null;
+        return end == null ? null : new Check(partition.get().getLeaderEpoch(), end.offset(), lossy, false);
+    }
+
+    private void note(String connection, PartitionId partition, @Nullable Check check) {
+        byConnection.compute(connection, (same, earlier) -> {
+            Map<PartitionId, Check> checks = earlier == null ? new ConcurrentHashMap<>() : earlier;
+            checks.compute(partition, (also, last) -> check);
+            return checks.isEmpty() ? null : checks;
+        });
+    }
+
+    private boolean fetching(Request request) {
+        String connection = request.context().connectionId;
+        Map<PartitionId, Check> checks = byConnection.get(connection);
+        if (checks == null) {
+            return false;
+        }
+        for (var topic : request.body(FetchRequest.class).data().topics()) {
+            TopicImage named = broker.view().image().topics().getTopic(topic.topic());
+            for (var asked : topic.partitions()) {
+                var id = new PartitionId(LinkView.id(named == null ? topic.topicId() : named.id()), asked.partition());
+                Check check = checks.get(id);
+                if (check != null
+                        && asked.currentLeaderEpoch() == check.leaderEpoch()
+                        && asked.fetchOffset() > check.end()) {
+                    // Kafka then refuses it, and so does the fetch session, for which the client need not repeat it.
+                    asked.setCurrentLeaderEpoch(check.leaderEpoch() - 1);
+                    note(connection, id, new Check(check.leaderEpoch(), check.end(), check.lossy(), true));
+                } else if (check != null) {
+                    note(connection, id, null);
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Asks for the new epochs, until they have come. For one thread. */
+    void review() {
+        List<Store.Bump> bumps = new ArrayList<>();
+        var topics = broker.view().image().topics();
+        byConnection.forEach((connection, checks) -> {
+            // Its fetch will come on another, where nothing shows whose it is.
+            boolean closed = isClosed(connection);
+            checks.forEach((id, check) -> {
+                var partition = topics.getPartition(LinkView.kafkaId(id.topic()), id.index());
+                if (partition == null
+                        || partition.leaderEpoch > check.leaderEpoch()
+                        || (closed && !check.lossy() && !check.overrun())) {
+                    checks.remove(id, check);
+                } else if (closed || check.overrun()) {
+                    bumps.add(new Store.Bump(id, check.leaderEpoch()));
+                }
+            });
+            byConnection.computeIfPresent(connection, (same, left) -> left.isEmpty() ? null : left);
+        });
+        if (!bumps.isEmpty()) {
+            LOG.info("Raising {} leader epochs, for consumers that may have read past a failover's cut", bumps.size());
+            broker.network().await(Address.CONTROLLER, new Store.BumpEpochs(bumps), TIMEOUT);
+        }
+    }
+
+    private boolean isClosed(String connection) {
+        return broker.server().socketServer().dataPlaneAcceptors().values().stream()
+                .flatMap(acceptor -> CollectionConverters.asJava(acceptor.processors()).stream())
+                .noneMatch(processor -> processor.channel(connection).isDefined());
+    }
+}

@@ -1,0 +1,72 @@
+"""Java consumers with assign() are paused below the cut through a failover, with buffers that reach past it. Each must get
+every new record, also where the new log ends before its buffer does. One that seeks past the cut must not be sent back.
+A client that checks its position and loses its connection must be made to check again."""
+
+import struct
+
+from lib import Java, main, missing, named, need, pair, until, write
+from polling import finish
+from wire import Wire, text
+
+# Each has a topic of its name, with its protocol and the number of new records.
+CONSUMERS = {
+    "classic": ("classic", 1000),
+    "modern": ("consumer", 1000),
+    "short": ("classic", 100),
+    "seeks": ("classic", 1000),
+}
+KEPT, SOUGHT = 800, 500
+
+
+def leader_epoch(servers, topic):
+    wire = Wire(servers)
+    body = struct.pack(">ibi", -1, 0, 1) + text(topic) + struct.pack(">iiiq", 1, 0, -1, -1)
+    until(lambda: wire.error(2, 4, body, 18 + len(topic)) == 0, "the log's end")
+    return struct.unpack(">i", wire.answer[-4:])[0]
+
+
+def check_and_hang_up(p, topic, epoch):
+    wire = Wire(p.west, software="apache-kafka-java")
+    body = struct.pack(">ii", -1, 1) + text(topic) + struct.pack(">iiii", 1, 0, -1, epoch)
+    until(lambda: wire.error(23, 3, body, 14 + len(topic)) == 0, "an answer to the check")
+    wire.socket.close()
+
+
+def check():
+    with pair("--combined") as p:
+        p.topics(quiet=1, **dict.fromkeys(CONSUMERS, 1))
+        for topic in ["quiet", *CONSUMERS]:
+            write(p.east, topic, named("kept", 0, KEPT))
+        old_epoch = leader_epoch(p.east, "quiet")
+        p.settle()
+        p.lag()
+        for topic in CONSUMERS:
+            write(p.east, topic, named("lost", 0, 300))
+        # One fetch gives each the whole log.
+        javas = {name: Java(p, name, "Assigned", p.clients, name, CONSUMERS[name][0]) for name in CONSUMERS}
+        until(lambda: all(java.lines for java in javas.values()), "their first records", 180)
+        p.fail_over()
+
+        new = {name: named("new", 0, count) for name, (_, count) in CONSUMERS.items()}
+        for name, java in javas.items():
+            write(p.west, name, new[name])
+            java.tell(f"check {KEPT + 1}")
+        until(lambda: all("checked" in java.lines for java in javas.values()), "their checks", 180)
+        javas["seeks"].tell(f"seek {KEPT + SOUGHT}")
+        for java in javas.values():
+            java.tell("go")
+        for name, java in javas.items():
+            finish(p.west, name, [java.lines])
+        got = [value for value in javas.pop("seeks").lines if value.startswith("new")]
+        need(got == new["seeks"][SOUGHT:], f"after its seek a consumer got {len(got)} records, from {got[:1]}")
+        need("lost299" in javas["classic"].lines, "inconclusive: its buffer did not reach past the cut")
+        wrong = {name: missing(named("kept", 0, KEPT) + new[name], java.lines) for name, java in javas.items()}
+        need(not any(wrong.values()), wrong)
+
+        before = leader_epoch(p.west, "quiet")
+        check_and_hang_up(p, "quiet", old_epoch)
+        until(lambda: leader_epoch(p.west, "quiet") > before, "a new leader epoch")
+        return "nothing skipped"
+
+
+main(check)
