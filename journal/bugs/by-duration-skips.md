@@ -1,7 +1,7 @@
 # A member with `by_duration` skipped records at a failover
 
 IDs: cli2-3
-State: fixed; open for what the README's known issues list
+State: fixed
 Found by: a model testing clients
 
 ## How it showed
@@ -16,10 +16,13 @@ The failover dismissed it, and it counted its hour back from its return. Only a 
 
 A start holds the time when it was noted. The leader moves a returning Java member's question for a timestamp back by as long as has passed since, and a second for the clocks (`Resets`).
 
+The request does not say why it is made, so at first `offsetsForTimes` was moved back too. Now the leader refuses such a member's question once, with an error that Java retries.
+A reset then counts back anew, while a search repeats its timestamp. Only the first is moved (`AskedTimes`).
+
 ## Test
 
-`cases/groups/start_behind_the_records.py`.
+`cases/groups/start_behind_the_records.py` and `AskedTimesTest`.
 
 ## Cost
 
-The request does not say why it is made. So `offsetsForTimes` gets too early an offset as well, from when such a member has been told "no offset" until it fetches.
+From when such a member has been told "no offset" until it fetches, each of its questions for a timestamp takes one retry.

@@ -1,6 +1,7 @@
 """The offsets log has a backlog while two `latest` groups begin, so their starts do not cross. Later records do. After the
-failover each member must get those, and none from long before it began. Two members with `by_duration`, of which
-one began before the backlog, must go back to no later a record than their first."""
+failover each member must get those, and none from long before it began. Three members with `by_duration`, of which
+two began before the backlog, must go back to no later a record than their first. Two that search for a fixed time
+as they return must be told the truth."""
 
 import os
 import time
@@ -41,18 +42,19 @@ def member(p, group):
 
 
 def write_a_ladder(p):
-    """Its timestamps leave the last hour one by one, in the next ten minutes."""
+    """Its timestamps leave the last hour one by one, in the next ten minutes. Returns the middle rung's."""
     producer = Producer({"bootstrap.servers": p.east, "enable.idempotence": True, **QUIET})
     first = int(time.time() - 3600) * 1000
     for rung in range(RUNGS):
         producer.produce("ladder", str(rung), timestamp=first + 500 * rung)
     need(producer.flush(60) == 0, "inconclusive: the ladder was not written")
+    return first + 500 * (RUNGS // 2)
 
 
-def climber(p, group):
+def climber(p, group, protocol):
     """It is static, so the failover dismisses it. Returns once it has read to the top."""
     settings = ("auto.offset.reset=by_duration:PT1H", "enable.auto.commit=false", "group.instance.id=one")
-    java = Java(p, group, "Reader", p.clients, "ladder", f"group.id={group}", *settings)
+    java = Java(p, group, "Reader", p.clients, "ladder", f"group.id={group}", f"group.protocol={protocol}", *settings)
     until(lambda: climbs(java), f"{group} reads the ladder", 120)
     return java
 
@@ -68,9 +70,11 @@ def check():
         p.topics(t=1, filler=50, ladder=1)
         old, kept = named("old", 0, 20), named("kept", 0, 50)
         write(p.east, "t", old)
-        write_a_ladder(p)
+        middle = str(write_a_ladder(p))
+        searchers = [Java(p, each, "Searcher", p.clients, "ladder", each, middle) for each in GROUPS.values()]
         until(lambda: read(p.west, "t") == old, "the old records on the standby")
-        climbers = {"early": climber(p, "early")}
+        climbers = {"early": climber(p, "early", "classic"), "modern": climber(p, "modern", "consumer")}
+        until(lambda: all(java.lines for java in searchers), "the first searches", 120)
         p.settle()
         p.command("link alter", p.east, "--throttle", "20000")
         p.command("link pause", p.east)
@@ -79,7 +83,7 @@ def check():
         p.command("link resume", p.east)
 
         members = {group: member(p, group) for group in GROUPS}
-        climbers["s"] = climber(p, "s")
+        climbers["s"] = climber(p, "s", "classic")
         until(lambda: all(each.ended for each in members.values()), "their positions", 120)
         for each in members.values():
             each.hold()
@@ -100,6 +104,9 @@ def check():
         until(lambda: all(len(climbs(java)) > 1 for java in climbers.values()), "the ladder is read again", 120)
         skipped = {group: rungs for group, java in climbers.items() if (rungs := climbs(java))[1] > rungs[0]}
         need(not skipped, f"by_duration began at these rungs, before and after: {skipped}")
+        until(lambda: all(len(java.lines) > 1 for java in searchers), "the searches are made again", 120)
+        found = [java.lines for java in searchers]
+        need(all(set(lines) == {str(RUNGS // 2)} for lines in found), f"one timestamp gave these offsets: {found}")
         return "each got all that came after it began"
 
 

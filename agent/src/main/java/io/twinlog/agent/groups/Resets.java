@@ -6,16 +6,19 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.groups.AskedTimes;
 import io.twinlog.core.groups.OwedResets;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.producers.Recent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,6 +35,8 @@ final class Resets {
     /** The start's time was taken by another broker's clock. */
     private static final long CLOCK_MARGIN_MS = 1000;
 
+    private static final int MAX_REMEMBERED = 100_000;
+
     /** To the leader of each partition. The answer leaves out those that it does not lead. */
     record FindStableEnds(List<PartitionId> partitions) implements Call<Ends> {}
 
@@ -44,9 +49,11 @@ final class Resets {
 
     record Debt(PartitionId partition, OwedResets.Place place) {}
 
+    private record Asker(String connection, PartitionId partition) {}
+
     private final Broker broker;
     private final OwedResets owed = new OwedResets();
-
+    private final Recent<Asker, AskedTimes> askedTimes = new Recent<>(MAX_REMEMBERED);
     private final LostStarts lostStarts;
 
     Resets(Broker broker, LostStarts lostStarts) {
@@ -122,14 +129,31 @@ final class Resets {
             for (var asked : topic.partitions()) {
                 if (link != null && named != null && asked.timestamp() > 0) {
                     PartitionId id = new PartitionId(LinkView.id(named.id()), asked.partitionIndex());
-                    long sinceMs = owed.asked(client(request), request.context().connectionId, id, nowMs()).stream()
-                            .mapToLong(place -> msSince(link, place))
-                            .reduce(0, Math::max);
-                    asked.setTimestamp(Math.max(0, asked.timestamp() - sinceMs));
+                    moveBack(request, link, id, asked);
                 }
             }
         }
         return false;
+    }
+
+    private void moveBack(Request request, Link link, PartitionId id, ListOffsetsPartition asked) {
+        String connection = request.context().connectionId;
+        long sinceMs = owed.places(client(request), connection, id).stream()
+                .mapToLong(place -> msSince(link, place))
+                .reduce(0, Math::max);
+        if (sinceMs == 0) {
+            return;
+        }
+        Asker asker = new Asker(connection, id);
+        AskedTimes times = Objects.requireNonNullElseGet(askedTimes.get(asker), AskedTimes::new);
+        askedTimes.put(asker, times);
+        AskedTimes.Kind kind = times.asked(asked.timestamp(), nowMs());
+        if (kind == AskedTimes.Kind.UNKNOWN) {
+            // After a flip every epoch is higher, so Kafka answers that it is out of date.
+            asked.setCurrentLeaderEpoch(0);
+        } else if (kind == AskedTimes.Kind.MOVING) {
+            asked.setTimestamp(Math.max(0, asked.timestamp() - sinceMs));
+        }
     }
 
     private long msSince(Link link, OwedResets.Place place) {

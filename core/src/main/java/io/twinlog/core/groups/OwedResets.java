@@ -67,11 +67,16 @@ public final class OwedResets {
         return debts.containsKey(client);
     }
 
+    /** What {@link #asked} would return, for a question that may yet be refused. */
+    public synchronized List<Place> places(Client client, String connection, PartitionId partition) {
+        return open(client, connection, partition).stream()
+                .map(debt -> debt.place)
+                .toList();
+    }
+
     /** Notes a question for either end of the log, and returns the places of which "latest" is the lowest. */
     public synchronized List<Place> asked(Client client, String connection, PartitionId partition, long nowMs) {
-        List<Debt> open = of(client, partition).stream()
-                .filter(debt -> !debt.reading.contains(connection))
-                .toList();
+        List<Debt> open = open(client, connection, partition);
         for (Debt debt : open) {
             debt.asking.add(connection);
         }
@@ -99,6 +104,12 @@ public final class OwedResets {
             byPartition.values().removeIf(List::isEmpty);
         }
         debts.values().removeIf(Map::isEmpty);
+    }
+
+    private List<Debt> open(Client client, String connection, PartitionId partition) {
+        return of(client, partition).stream()
+                .filter(debt -> !debt.reading.contains(connection))
+                .toList();
     }
 
     private List<Debt> of(Client client, PartitionId partition) {
