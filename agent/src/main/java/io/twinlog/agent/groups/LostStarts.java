@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class LostStarts {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    private record Ends(long wallMs, TopicsImage topics, Map<PartitionId, Long> stable) {}
+    private record Ends(long wallMs, TopicsImage topics, Map<PartitionId, Long> stable) {
+        long of(PartitionId partition) {
+            boolean existed = topics.getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
+            return existed ? stable.getOrDefault(partition, Start.UNKNOWN) : 0;
+        }
+    }
 
     private record Followed(int generation, EarlierEnds<Ends> ends) {}
 
@@ -62,8 +67,19 @@ final class LostStarts {
         if (ends == null || place.offset() != Start.UNKNOWN) {
             return place.offset();
         }
-        boolean existed = ends.topics().getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
-        return existed ? ends.stable().getOrDefault(partition, Start.UNKNOWN) : 0;
+        return ends.of(partition);
+    }
+
+    /** Moves up the place of a member that never commits, so that its group does not read its whole run again. */
+    OwedResets.Place narrowed(Link link, OwedResets.Place place, PartitionId partition) {
+        int lost = link.generation() - 1;
+        EarlierEnds<Ends> sampled = sampled(link, lost);
+        Ends ends = sampled == null ? null : sampled.getLongBefore();
+        return place.narrowed(
+                lost,
+                ends == null || ends.of(partition) == Start.UNKNOWN
+                        ? null
+                        : new OwedResets.Place(lost, ends.of(partition), ends.wallMs()));
     }
 
     /** The earliest that such a member can have begun; 0 if that is not known. */
@@ -73,10 +89,13 @@ final class LostStarts {
     }
 
     private @Nullable Ends ends(Link link, int generation) {
+        EarlierEnds<Ends> sampled = sampled(link, generation);
+        return sampled == null ? null : sampled.get();
+    }
+
+    private @Nullable EarlierEnds<Ends> sampled(Link link, int generation) {
         Followed followed = byLink.get(link.spec().id());
-        return followed == null || followed.generation() != generation
-                ? null
-                : followed.ends().get();
+        return followed == null || followed.generation() != generation ? null : followed.ends();
     }
 
     private @Nullable Long crossedNanos(Link link) {

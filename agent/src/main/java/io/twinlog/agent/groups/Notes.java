@@ -129,7 +129,8 @@ final class Notes {
         if (cuts.lossy()) {
             groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
             notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
-                    ? failedOver(Start.of(value), groups.get(note.group())).toCommit()
+                    ? failedOver(cuts, Start.of(value), groups.get(note.group()))
+                            .toCommit()
                     : value);
         }
         all().stream().filter(note -> note.kind() != Note.Kind.OUTLIVED).forEach(note -> delete(note, records));
@@ -149,11 +150,16 @@ final class Notes {
         }
     }
 
-    private static Start failedOver(Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
-        boolean kept = group != null
-                && group.keepsMembers()
-                && Memberships.hasMembers(group.kept().membership());
-        return start.become(kept ? Start.State.KEPT : Start.State.OWED, System.currentTimeMillis());
+    private static Start failedOver(Cuts cuts, Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
+        long now = System.currentTimeMillis();
+        boolean running = group != null && Memberships.hasMembers(group.kept().membership());
+        boolean kept = group != null && running && group.keepsMembers();
+        boolean held = running
+                && start.offset() != Start.UNKNOWN
+                && start.state() != Start.State.OWED
+                && (start.state() == Start.State.HELD || now - start.sinceMs() > Returns.WINDOW_MS);
+        return (held ? start.heldIn(cuts.generation() - 1) : start)
+                .become(kept ? Start.State.KEPT : Start.State.OWED, now);
     }
 
     /** @param retentionMs how long a dismissed member's place is kept, as its offset would be */

@@ -94,7 +94,16 @@ final class Resets {
 
     private Done expect(ExpectResets call) {
         var client = new OwedResets.Client(call.principal(), call.clientId());
-        call.debts().forEach(debt -> owed.owe(client, debt.partition(), call.assignment(), debt.place(), nowMs()));
+        LinkView view = broker.view();
+        for (Debt debt : call.debts()) {
+            TopicImage topic = view.image()
+                    .topics()
+                    .getTopic(LinkView.kafkaId(debt.partition().topic()));
+            Link link = topic == null ? null : view.linkOfTopic(topic.name());
+            OwedResets.Place place =
+                    link == null ? debt.place() : lostStarts.narrowed(link, debt.place(), debt.partition());
+            owed.owe(client, debt.partition(), call.assignment(), place, nowMs());
+        }
         return Done.DONE;
     }
 

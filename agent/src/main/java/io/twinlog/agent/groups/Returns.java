@@ -148,6 +148,7 @@ final class Returns {
                         "Dismissing the members of group {}, whose first commit counts work from before a failover",
                         name);
                 Copies.dismissMembers(later, name::equals, records);
+                later.notes().put(Note.on(Note.Kind.RETURNED, name), records);
             }
         });
     }

@@ -14,6 +14,7 @@ import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.OwedResets;
+import io.twinlog.core.groups.OwedResets.Holder;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.Cuts;
@@ -181,6 +182,7 @@ final class Starts {
         Group members = shard.group(group);
         boolean returning = shard.notes().isYoungerThan(Note.on(Note.Kind.RETURNED, group), Returns.WINDOW_MS)
                 || (shard.recentFailover() != null && Memberships.mayHaveTimedOut(members, outageMs));
+        boolean commits = !slots.isEmpty() && !shard.slots(group).isEmpty();
         Needs needs = new Needs(
                 shard.link().generation(),
                 Memberships.epoch(members),
@@ -196,9 +198,7 @@ final class Starts {
             Start known = shard.notes().start(group, slot);
             Start owed = owed(shard, note, known, returning, partition.topic());
             if (owed != null) {
-                needs.owed()
-                        .add(new Debt(
-                                partition, new OwedResets.Place(owed.generation(), owed.offset(), owed.notedMs())));
+                needs.owed().add(new Debt(partition, place(shard, group, owed, returning || commits)));
                 if (known == null || known.state() == Start.State.OWED) {
                     shard.notes()
                             .put(
@@ -226,21 +226,35 @@ final class Starts {
     private static @Nullable Start owed(
             Shard shard, Note note, @Nullable Start known, boolean returning, UUID topicId) {
         GroupMark.Failover failover = shard.failover();
-        Start atCut =
-                failover == null ? null : Start.unknown(failover.generation(), topicId, System.currentTimeMillis());
         if (known == null) {
-            return returning ? atCut : null;
+            return returning && failover != null
+                    ? Start.unknown(failover.generation(), topicId, System.currentTimeMillis())
+                    : null;
         }
         return switch (known.state()) {
             case HELD -> null;
-            // Where a living member began long ago says nothing of where it stood.
-            case KEPT ->
-                shard.recentFailover() == null
-                        ? null
-                        : CarriedMembers.mayHaveLostCommit(shard, note.group(), known) ? known : atCut;
+            case KEPT -> shard.recentFailover() == null ? null : known;
             case OWED -> known;
             case RESUMED -> shard.notes().isYoungerThan(note, Returns.WINDOW_MS) ? known : null;
         };
+    }
+
+    /** @param mayBeBehind whether the member may be back, or its group is one that commits */
+    private static OwedResets.Place place(Shard shard, String group, Start owed, boolean mayBeBehind) {
+        GroupMark.Failover failover = shard.failover();
+        boolean lastFlip =
+                failover != null && failover.generation() == shard.link().generation();
+        boolean kept = owed.state() == Start.State.KEPT;
+        boolean keptLong = kept && !CarriedMembers.mayHaveLostCommit(shard, group, owed);
+        if (failover != null && keptLong && !lastFlip) {
+            return new OwedResets.Place(failover.generation() - 1, Start.UNKNOWN, 0);
+        }
+        boolean gone = lastFlip
+                && !kept
+                && !mayBeBehind
+                && owed.generation() == shard.link().generation() - 1;
+        Holder holder = keptLong ? Holder.KEPT : gone ? Holder.GONE : Holder.RETURNING;
+        return new OwedResets.Place(owed.generation(), owed.offset(), owed.notedMs(), holder);
     }
 
     /** Fails unless each leader has heard. */

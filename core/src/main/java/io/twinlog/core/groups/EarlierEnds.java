@@ -14,9 +14,13 @@ public final class EarlierEnds<T> {
     /** Beyond this many, every second is dropped. That only makes a member read more. */
     static final int MAX_SAMPLES = 32;
 
+    private static final long LONG_NANOS = GroupMark.Failover.RECENT.toNanos();
+    private static final long OLDER_APART_NANOS = LONG_NANOS / 10;
+
     private record Sample<T>(long nanos, T ends) {}
 
     private final List<Sample<T>> samples = new ArrayList<>();
+    private final List<Sample<T>> older = new ArrayList<>();
 
     /** @param crossedNanos all that the writer acknowledged before then has crossed; null if that is not known */
     public synchronized void add(T ends, long nowNanos, @Nullable Long crossedNanos) {
@@ -27,8 +31,23 @@ public final class EarlierEnds<T> {
         }
         samples.add(new Sample<>(nowNanos, ends));
         while (samples.size() > 1 && (crossedNanos == null || samples.get(1).nanos() - crossedNanos <= 0)) {
-            samples.remove(0);
+            Sample<T> passed = samples.remove(0);
+            if (older.isEmpty() || passed.nanos() - older.get(older.size() - 1).nanos() >= OLDER_APART_NANOS) {
+                older.add(passed);
+            }
         }
+        while (older.size() > 1 && isLongBefore(older.get(1))) {
+            older.remove(0);
+        }
+    }
+
+    /** Ends from at least five minutes before those of {@link #get}; null if there are none. */
+    public synchronized @Nullable T getLongBefore() {
+        return !older.isEmpty() && isLongBefore(older.get(0)) ? older.get(0).ends() : null;
+    }
+
+    private boolean isLongBefore(Sample<T> sample) {
+        return samples.get(0).nanos() - sample.nanos() >= LONG_NANOS;
     }
 
     /** The earliest that there are, if none are as old as that moment; null if none were added. */

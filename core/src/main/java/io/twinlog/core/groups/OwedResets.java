@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members that a coordinator has just told "no offset" after a failover, as a partition's leader knows them. Each is
@@ -30,7 +31,39 @@ public final class OwedResets {
     public record Client(String principal, String clientId) {}
 
     /** An offset, or the end of that generation's records if it comes first. The time is as in a {@link Start}. */
-    public record Place(int generation, long offset, long notedMs) {}
+    public record Place(int generation, long offset, long notedMs, Holder holder) {
+        public Place(int generation, long offset, long notedMs) {
+            this(generation, offset, notedMs, Holder.RETURNING);
+        }
+
+        /**
+         * A member that commits does so within five minutes of a record. So one that left older records without a commit
+         * never commits, and where it began says nothing of where it stood.
+         *
+         * @param lost the generation that the failover ended
+         * @param longBefore where the partition ended five minutes before the loss, and when; null if that is not known
+         */
+        public Place narrowed(int lost, @Nullable Place longBefore) {
+            boolean passed = longBefore != null && longBefore.offset > offset;
+            if (holder == Holder.KEPT && (longBefore == null || passed)) {
+                return new Place(lost, Start.UNKNOWN, 0);
+            }
+            if (holder == Holder.RETURNING || longBefore == null || offset == Start.UNKNOWN) {
+                return this;
+            }
+            return passed ? longBefore : new Place(generation, offset, Math.max(notedMs, longBefore.notedMs));
+        }
+    }
+
+    /** What has become of the member that began at a place. */
+    public enum Holder {
+        /** It may be back, however far behind it was. */
+        RETURNING,
+        /** It went with the last failover, and its group has no offset at all. */
+        GONE,
+        /** The last failover kept it, and it began over five minutes before the loss. */
+        KEPT
+    }
 
     private record Incurred(Client client, PartitionId partition, String assignment) {}
 

@@ -66,6 +66,11 @@ public record Start(long offset, int generation, State state, int holder, UUID t
         return lossMs - notedMs > GroupMark.Failover.RECENT.toMillis();
     }
 
+    /** For one whose member has read on since, up to that generation. */
+    public Start heldIn(int later) {
+        return new Start(offset, later, state, holder, topicId, sinceMs, notedMs);
+    }
+
     public Start heldBy(int member) {
         return new Start(offset, generation, state, member, topicId, sinceMs, notedMs);
     }

@@ -27,6 +27,20 @@ class EarlierEndsTest {
     }
 
     @Test
+    void alsoGivesEndsFromFiveMinutesEarlierHoweverLongTheLossLasts() {
+        long second = 1_000_000_000L;
+        for (long now = 0; now < 5000; now++) {
+            long crossed = Math.min(now, 1000);
+            ends.add(now, now * second, crossed * second);
+            if (now < 300) {
+                assertThat(ends.getLongBefore()).isNull();
+            } else {
+                assertThat(ends.getLongBefore()).isBetween(crossed - 330, crossed - 300);
+            }
+        }
+    }
+
+    @Test
     void keepsOnlyTheLatestWhileNothingIsKnownToHaveCrossed() {
         ends.add(1L, 1, null);
         ends.add(2L, 2, null);

@@ -2,6 +2,8 @@ package io.twinlog.core.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.groups.OwedResets.Holder;
+import io.twinlog.core.groups.OwedResets.Place;
 import io.twinlog.core.link.PartitionId;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,35 @@ class OwedResetsTest {
         assertThat(owed.asked(CLIENT, "b", PARTITION, 0)).isEmpty();
         owed.expire(0);
         assertThat(owed.isEmpty()).isTrue();
+    }
+
+    @Test
+    void onlyAMemberThatLeftOldRecordsWithoutACommitLosesItsStart() {
+        var busy = new Place(3, 900, 7000);
+        var quiet = new Place(3, 100, 7000);
+        var beforeTheLoss = new Place(3, Start.UNKNOWN, 0);
+
+        assertThat(began(Holder.RETURNING).narrowed(3, busy).offset()).isEqualTo(100);
+        assertThat(began(Holder.GONE).narrowed(3, busy)).isEqualTo(busy);
+        assertThat(began(Holder.GONE).narrowed(3, quiet).offset()).isEqualTo(100);
+        assertThat(began(Holder.GONE).narrowed(3, null).offset()).isEqualTo(100);
+        assertThat(began(Holder.KEPT).narrowed(3, busy)).isEqualTo(beforeTheLoss);
+        assertThat(began(Holder.KEPT).narrowed(3, quiet).offset()).isEqualTo(100);
+        assertThat(began(Holder.KEPT).narrowed(3, null)).isEqualTo(beforeTheLoss);
+    }
+
+    @Test
+    void aQuestionThatIsRefusedDoesNotShortenTheDebt() {
+        owed.owe(CLIENT, PARTITION, "first", at(100), 0);
+
+        assertThat(owed.places(CLIENT, "a", PARTITION)).containsExactly(at(100));
+        owed.expire(OwedResets.UNASKED_MS - 1);
+
+        assertThat(owed.asked(CLIENT, "a", PARTITION, 0)).containsExactly(at(100));
+    }
+
+    private static Place began(Holder holder) {
+        return new Place(3, 100, 1000, holder);
     }
 
     @Test
