@@ -73,6 +73,7 @@ final class ControllerAdvice {
                 @Advice.Argument(0) MetadataDelta delta,
                 @Advice.FieldValue("maxBytesSinceLastSnapshot") long limit,
                 @Advice.FieldValue(value = "bytesSinceLastSnapshot", readOnly = false) long bytes) {
+            ControllerHooks.loaded(delta.image());
             if (AgentFeature.needsSnapshot(delta)) {
                 bytes = Math.min(limit, Long.MAX_VALUE / 2);
             }

@@ -11,6 +11,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.controller.QuorumController;
 import org.apache.kafka.controller.TwinlogPermissions;
+import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,14 @@ public final class ControllerHooks {
 
     public static boolean request(ControllerApis apis, Request request) {
         return Objects.requireNonNull(node).calls().intercept(request, apis.requestChannel(), apis.authHelper());
+    }
+
+    /** Brokers load metadata too, and have no controller. */
+    public static void loaded(MetadataImage image) {
+        ControllerNode built = node;
+        if (built != null) {
+            built.plainListeners().see(image);
+        }
     }
 
     public static void commanded(List<AclBinding> created, List<AclBindingFilter> deleted) {

@@ -24,6 +24,7 @@ final class ControllerNode {
     private final CallServer calls;
     private final TopicGuard guard;
     private final PermissionGuard permissionGuard;
+    private final PlainListeners plainListeners;
 
     ControllerNode(QuorumController controller, boolean balancesLeaders) {
         log = new MetadataLog(new TwinlogQuorum(controller));
@@ -32,6 +33,7 @@ final class ControllerNode {
         TwinlogPermissions permissions = new TwinlogPermissions(controller);
         NarrowedAcls narrowed = new NarrowedAcls(log, permissions);
         LinkStore store = new LinkStore(log, serving, narrowed);
+        plainListeners = new PlainListeners(store);
         PassedLeases leases = new PassedLeases(log);
         guard = new TopicGuard(log, leases);
         permissionGuard = new PermissionGuard(log, permissions, leases, narrowed, controller.clusterId());
@@ -73,6 +75,10 @@ final class ControllerNode {
 
     PermissionGuard permissionGuard() {
         return permissionGuard;
+    }
+
+    PlainListeners plainListeners() {
+        return plainListeners;
     }
 
     TopicGuard guard() {

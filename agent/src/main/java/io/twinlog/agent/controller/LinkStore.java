@@ -177,8 +177,19 @@ final class LinkStore {
                 .thenApply(MetadataLog.Written::answer);
     }
 
+    CompletableFuture<?> reopenListeners(Set<String> names) {
+        return log.write("ReopenListeners", batch -> {
+            write(closedListeners().without(names), batch);
+            return Done.DONE;
+        });
+    }
+
     private ClosedListeners closedListeners() {
-        return StateCodec.attachment(log.quorum().settings(LinkView.STATE), ClosedListeners.OWNER, ClosedListeners.KEY)
+        return closedListeners(log.quorum().settings(LinkView.STATE));
+    }
+
+    static ClosedListeners closedListeners(Map<String, String> settings) {
+        return StateCodec.attachment(settings, ClosedListeners.OWNER, ClosedListeners.KEY)
                 .map(json -> Json.read(json, ClosedListeners.class))
                 .orElse(ClosedListeners.NONE);
     }

@@ -96,9 +96,7 @@ public final class Permissions implements Component {
         Inventory.Snapshot local = inventory.current();
         List<Link> links = local.view().links();
         List<Permission> narrowed = call.link() == null ? narrowed(local.view()) : List.of();
-        List<Link> wanted = call.link() == null && !(links.isEmpty() && narrowed.isEmpty())
-                ? links
-                : List.of(local.view().chosen(call.link()));
+        List<Link> wanted = call.link() == null ? links : List.of(local.view().chosen(call.link()));
         MergePlan scope = new MergePlan(links, local.staying(), Set.of(), Set.of());
         List<Ownership> listed = new ArrayList<>();
         for (Permission permission : local.permissions().values()) {

@@ -54,6 +54,12 @@ public record ClosedListeners(Set<String> names, Map<String, Set<String>> former
         return new ClosedListeners(closed, byLink);
     }
 
+    public ClosedListeners without(Set<String> reopened) {
+        Set<String> closed = new TreeSet<>(names);
+        closed.removeAll(reopened);
+        return new ClosedListeners(closed, former);
+    }
+
     public Set<String> formerOf(Link link) {
         return former.getOrDefault(link.name(), Set.of());
     }
