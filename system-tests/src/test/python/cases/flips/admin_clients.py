@@ -1,5 +1,6 @@
 """Admin clients list groups and transactions through a following listener, at two switchovers, at a writer without a
-lease, and at a failover. A call may fail, but a list that is given must be whole, and each client must follow every flip."""
+lease, and at a failover. A call may fail, but a list that is given must be whole, and each client must follow every flip.
+So must one before 4.0 that asked for the brokers only while the other region was dead."""
 
 import time
 
@@ -25,6 +26,16 @@ def groups(client):
         return "failed" if listed.errors else str(len(listed.valid))
     except KafkaException:
         return "failed"
+
+
+def lists(client):
+    del client.lines[:]
+    end = time.monotonic() + 60
+    while str(COUNT) not in client.lines and time.monotonic() < end:
+        had = len(client.lines)
+        client.tell("")
+        until(lambda: len(client.lines) > had, "an answer")
+    return str(COUNT) in client.lines
 
 
 def check():
@@ -75,6 +86,15 @@ def check():
         p.fail_over()
         follow("at a failover")
         need(not wrong, wrong)
+
+        idle = Java(p, "idle", "Lister", p.clients, "ledger-admin", "idle", jars=JAVA_3)
+        need(lists(idle), f"inconclusive: the idle client's first list: {idle.lines}")
+        p.act("start", "east")
+        p.command("rejoin", p.east)
+        until(lambda: p.command("status", p.east)["promotable"], "the rejoin")
+        p.act("kill", "west")
+        p.command("failover", p.east)
+        need(lists(idle), f"at a second failover, the idle client gets {set(idle.lines)}")
         return "each list was whole, and each client followed"
 
 

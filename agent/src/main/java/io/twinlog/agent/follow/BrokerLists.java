@@ -133,10 +133,12 @@ final class BrokerLists {
      */
     static boolean isKeptToOneCluster(Request request, boolean otherAnswers) {
         String name = Objects.requireNonNullElse(request.header().clientId(), "");
-        var software = request.context().clientInformation;
         boolean tool = name.startsWith("adminclient-");
-        return new ClientSoftware(software.softwareName(), software.softwareVersion()).isOld()
-                ? tool && !otherAnswers
-                : tool || name.endsWith("-admin");
+        return isOld(request) ? tool && !otherAnswers : tool || name.endsWith("-admin");
+    }
+
+    static boolean isOld(Request request) {
+        var software = request.context().clientInformation;
+        return new ClientSoftware(software.softwareName(), software.softwareVersion()).isOld();
     }
 }
