@@ -29,7 +29,7 @@ public final class Output {
                         json
                                 ? Json.write(withProducersAsText(value))
                                 : Text.printable(text.get().stripTrailing()));
-        out().flush();
+        check("The command has run, but its output could not be written in full; check the free space.");
     }
 
     /** Producer IDs pass 2^53, which jq and JavaScript would round. */
@@ -55,8 +55,13 @@ public final class Output {
         } else {
             out().print(text.toString(StandardCharsets.UTF_8));
         }
+        check("The output could not be written in full; check the free space and repeat the command.");
+    }
+
+    /** Flushes too. */
+    private void check(String failure) {
         if (out().checkError()) {
-            throw new Refusal("The output could not be written in full; check the free space and repeat the command.");
+            throw new Refusal(failure);
         }
     }
 
