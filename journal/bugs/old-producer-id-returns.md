@@ -1,7 +1,7 @@
 # A fenced instance came back under its old producer ID
 
 IDs: a lead on `TransactionalId.standing`
-State: fixed; open once both clusters have compacted the change of producer ID away
+State: fixed; open for an instance that sleeps while 16 later producer IDs are taken over, or whose own ID a failover lost
 Found by: a model reading the producers' code, and one that staged it
 
 ## How it showed
@@ -11,18 +11,22 @@ An instance was fenced by one with another producer ID. After a later failover i
 ## Cause
 
 The records that a failover loses may have given the live instance a new producer ID: if its entry was still closed from the last flip, or its epochs were nearly used up. Such an entry
-admitted every ID that it did not know. Kafka keeps the previous ID only until the next transaction, and `SuccessionTest` excuses those entries.
+admitted every ID that it did not know. Kafka keeps the previous ID only until the next transaction.
 
 ## Fix
 
-When such an ID turns up, `FormerProducers` reads the coordinator's own log and the shadows. An ID that a producer's own start or renewal has replaced there stays fenced.
+Each record of a transactional ID now ends with the producer IDs under which an instance was taken over or renewed (`Lineages`). They cross with the entry, and their holders stay fenced.
 
-Comparing the IDs was rejected: each broker issues them from a block of its own, so the live instance can hold the lower one. Left to try: store each transactional ID's earlier producer IDs apart from its entry.
+The first fix read the coordinator's log and the shadows for the change of ID, and failed once compaction had taken it. `FormerProducers` still does that, for changes from before the link or under 0.3.0.
+Comparing the IDs was rejected: each broker issues them from a block of its own, so the live instance can hold the lower one.
+
+A record cannot grow for ever, so it keeps 16. An ID that a failover lost is in no record at all: its holder looks just like the live instance.
 
 ## Test
 
-`cases/producers/old_producer_id.py`. `SupersededTest.onceCompactionHasTakenItsRecordsAnEarlierIdPassesForALostOne` shows what is open, and fails once it is mended.
+`cases/producers/old_producer_id.py`, with compaction and a restart. `SuccessionTest` models the lineages and lost renewals, and fails without them.
+`LineagesTest.anIdIsForgottenAfterSixteenLaterOnesWereTakenOver` shows what is open.
 
 ## Cost
 
-A producer whose new ID was lost waits for one reading of those logs. A shadow without a leader is left out.
+9 to 145 more bytes in each record of a transactional ID that has been restarted. A producer whose new ID was lost waits for one reading of those logs.

@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a fenced instance's producer ID from one that was issued in the records that a failover lost. An entry holds neither,
- * so both clusters' logs are read, and only when such a producer turns up.
+ * Tells a fenced instance's producer ID from one that was issued in the records that a failover lost, if no {@link
+ * StoredLineages lineage} has it: it was replaced before the link, or by 0.3.0. Both clusters' logs are read when one turns up.
  */
 final class FormerProducers {
     private static final Logger LOG = LoggerFactory.getLogger(FormerProducers.class);

@@ -197,6 +197,9 @@ final class ReturningProducers {
                     : claimNothing(request, entry);
         }
         if (standing == Standing.MUST_ABORT && !entry.id().knows(asked.producerId())) {
+            if (StoredLineages.ALL.hasFenced(entry.id(), asked.producerId())) {
+                return refuseEpoch(request);
+            }
             var holders = former.of(Shard.coordinator(broker).partitionFor(asked.id()));
             if (!holders.isDone()) {
                 holders.whenComplete((read, failure) -> fail(request, Errors.CONCURRENT_TRANSACTIONS));

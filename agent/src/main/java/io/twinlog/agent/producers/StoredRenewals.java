@@ -91,6 +91,9 @@ final class StoredRenewals {
                     if (!Objects.equals(present, judged)) {
                         throw new NoAnswer("transactional ID " + name + " has changed");
                     }
+                    if (present != null && present.id().producerId() != newId) {
+                        StoredLineages.ALL.takeOver(present.id(), newId);
+                    }
                     return next;
                 });
         LOG.info(

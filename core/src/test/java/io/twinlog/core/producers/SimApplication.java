@@ -35,14 +35,23 @@ final class SimApplication {
         boolean undone;
         /** The row of the writer's log that commits it; -1 if none, and 0 once it has crossed. */
         int commitRow = -1;
-        /** The same for the row that gave it its identity. */
+        /** The same for the row that fenced the instance before it. */
         int startRow;
+        /** And for the row that gave it its producer ID. */
+        int renewalRow;
+        /** Whether a cut has taken that row. */
+        boolean unknown;
     }
 
     final List<String> trace = new ArrayList<>();
     int confirmed;
     int denied;
     int fencedZombies;
+    int lostRenewals;
+    /** A known issue: the other link's failover closed the entry, and a cut took both that and the renewal. */
+    int shutOut;
+    /** Off, to show that the model notices. */
+    boolean heedsLineages = true;
 
     private final Random random;
     private final boolean perTransaction;
@@ -52,6 +61,7 @@ final class SimApplication {
     private @Nullable Instance live;
     private long nextProducerId;
     private boolean ended;
+    private boolean logsFailedOver;
     private final Set<SimCoordinator> promoted = new HashSet<>();
 
     SimApplication(long seed, boolean perTransaction, UnaryOperator<Succession> weaken) {
@@ -79,6 +89,7 @@ final class SimApplication {
                 case 9 -> rejoin(link);
                 default -> clusters.forEach(cluster -> settleLate(cluster, link));
             }
+            clusters.forEach(SimCoordinator::restart);
             checkZombies();
         }
     }
@@ -93,7 +104,8 @@ final class SimApplication {
         if (writer.holds()) {
             return;
         }
-        if (live != null) {
+        // Nothing is left of a producer ID that a cut took, so no rule can tell its holder from a later one.
+        if (live != null && !live.unknown) {
             zombies.add(live);
         }
         live = new Instance();
@@ -103,9 +115,10 @@ final class SimApplication {
             live.producerId = entry.producerId();
             live.previousId = entry.previousProducerId();
             live.epoch = (short) (entry.producerEpoch() + 2);
+            writer.lineages.takeOver(entry, live.producerId);
             write(live, State.EMPTY, live.epoch);
-            live.startRow = writer.log.size();
         }
+        live.startRow = writer.log.size();
         note("start");
     }
 
@@ -114,8 +127,12 @@ final class SimApplication {
         instance.previousId = old == null ? -1 : old.producerId();
         instance.producerId = nextProducerId++;
         instance.epoch = 0;
+        if (old != null) {
+            writer(PAY).lineages.takeOver(old, instance.producerId);
+        }
         write(instance, State.EMPTY, 0);
-        instance.startRow = writer(PAY).log.size();
+        instance.renewalRow = writer(PAY).log.size();
+        instance.unknown = false;
     }
 
     private void write(Instance instance, State state, int epoch) {
@@ -135,7 +152,7 @@ final class SimApplication {
         }
         TransactionalId entry = writer.entry();
         if (entry == null || entry.interruption() != null) {
-            workAfterCut(me, entry == null ? Standing.MUST_ABORT : entry.standing(me.producerId, me.epoch));
+            workAfterCut(me, entry == null ? Standing.MUST_ABORT : standing(entry, me));
             return;
         }
         require(entry.producerId() == me.producerId, "the live instance is fenced");
@@ -158,6 +175,11 @@ final class SimApplication {
     }
 
     private void workAfterCut(Instance me, Standing standing) {
+        if (standing == Standing.FENCED && me.unknown && logsFailedOver) {
+            shutOut++;
+            live = null;
+            return;
+        }
         require(standing != Standing.FENCED, "the live instance is fenced");
         boolean repeats = me.begun && (me.committing || random.nextBoolean());
         if (repeats && standing == Standing.COMMITTED && perTransaction) {
@@ -189,7 +211,13 @@ final class SimApplication {
         me.commitRow = -1;
     }
 
-    /** A closed entry that crossed admits any producer ID, since the lost records may have renewed it. */
+    private Standing standing(TransactionalId entry, Instance asking) {
+        boolean earlier = !entry.knows(asking.producerId)
+                && heedsLineages
+                && writer(PAY).lineages.hasFenced(entry, asking.producerId);
+        return earlier ? Standing.FENCED : entry.standing(asking.producerId, asking.epoch);
+    }
+
     private void checkZombies() {
         TransactionalId entry = writer(PAY).entry();
         for (Instance zombie : ended || writer(PAY).holds() ? List.<Instance>of() : zombies) {
@@ -198,8 +226,7 @@ final class SimApplication {
             boolean same = entry.producerId() == zombie.producerId;
             boolean fenced = cut == null
                     ? !same || entry.producerEpoch() > zombie.epoch
-                    : (!same && cut.anyProducer())
-                            || entry.standing(zombie.producerId, zombie.epoch) == Standing.FENCED;
+                    : standing(entry, zombie) == Standing.FENCED;
             require(fenced, "a fenced instance can go on");
             fencedZombies += cut == null ? 0 : 1;
         }
@@ -245,6 +272,7 @@ final class SimApplication {
             cut(next.blind ? 0 : next.copied, next.blind ? 0 : next.point, true);
         }
         old.side(link).writes = false;
+        logsFailedOver |= link.equals(LOGS);
         old.side(link).owed = false;
         old.side(link).stage = null;
         promote(old.peer, link, Stage.FAILED_OVER);
@@ -262,6 +290,9 @@ final class SimApplication {
             return;
         }
         me.startRow = 0;
+        lostRenewals += me.renewalRow > copied ? 1 : 0;
+        me.unknown |= me.renewalRow > copied;
+        me.renewalRow = 0;
         if (me.commitRow >= 0 && me.commitRow <= point) {
             me.commitRow = 0;
         } else if (me.begun && aborts) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One cluster's coordinator of a single transactional ID, with its shadows of the other's log. */
 final class SimCoordinator {
     /** @param link the one that an unfinished transaction writes */
-    record Row(TransactionalId id, @Nullable UUID link) {}
+    record Row(TransactionalId id, @Nullable UUID link, List<Long> lineage) {}
 
     /** This cluster's side of one link. */
     static final class Side {
@@ -35,6 +35,7 @@ final class SimCoordinator {
     final List<Row> log = new ArrayList<>();
     final Map<UUID, Side> sides = new HashMap<>();
     SimCoordinator peer = this;
+    Lineages lineages = new Lineages();
 
     @Nullable
     TransactionalId entry() {
@@ -47,8 +48,20 @@ final class SimCoordinator {
 
     void store(TransactionalId id, @Nullable UUID link) {
         if (!id.equals(entry())) {
-            log.add(new Row(id, id.state() == State.OPEN ? link : null));
+            log.add(new Row(id, id.state() == State.OPEN ? link : null, lineages.of(id.producerId())));
         }
+    }
+
+    /** Loads a log that has been compacted. */
+    void restart() {
+        lineages = new Lineages();
+        if (!log.isEmpty()) {
+            learn(log.get(log.size() - 1));
+        }
+    }
+
+    private void learn(Row row) {
+        lineages.learn(row.id().producerId(), row.lineage());
     }
 
     boolean holds() {
@@ -120,6 +133,9 @@ final class SimCoordinator {
         for (int offset = 0; offset < rows; offset++) {
             Row row = peer.log.get(offset);
             last = Sighting.of(last, row.id(), 0, offset, row.link());
+        }
+        if (rows > 0) {
+            learn(peer.log.get(rows - 1));
         }
         return last;
     }

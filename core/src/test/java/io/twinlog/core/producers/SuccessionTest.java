@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,8 @@ class SuccessionTest {
         int confirmed = 0;
         int denied = 0;
         int fenced = 0;
+        int lostRenewals = 0;
+        int shutOut = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             SimApplication run = new SimApplication(seed, perTransaction, rules -> rules);
             try {
@@ -29,8 +32,12 @@ class SuccessionTest {
             confirmed += run.confirmed;
             denied += run.denied;
             fenced += run.fencedZombies;
+            lostRenewals += run.lostRenewals;
+            shutOut += run.shutOut;
         }
         assertThat(List.of(confirmed, denied, fenced)).allMatch(count -> count > 100);
+        assertThat(lostRenewals - shutOut).isGreaterThan(20);
+        assertThat(shutOut).as("a known issue, which has gone if this is 0").isPositive();
     }
 
     @ParameterizedTest
@@ -56,11 +63,26 @@ class SuccessionTest {
                 .contains("a fenced instance can go on", "a commit is abortable although it is visible");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEntryAloneDoesNotTellAnEarlierProducerIdFromALostOne(boolean perTransaction) {
+        assertThat(broken(seed -> {
+                    SimApplication run = new SimApplication(seed, perTransaction, rules -> rules);
+                    run.heedsLineages = false;
+                    return run;
+                }))
+                .containsExactly("a fenced instance can go on");
+    }
+
     private static Set<String> broken(boolean perTransaction, UnaryOperator<Succession> weaken) {
+        return broken(seed -> new SimApplication(seed, perTransaction, weaken));
+    }
+
+    private static Set<String> broken(IntFunction<SimApplication> runs) {
         Set<String> broken = new HashSet<>();
         for (int seed = 0; seed < SEEDS; seed++) {
             try {
-                new SimApplication(seed, perTransaction, weaken).run();
+                runs.apply(seed).run();
             } catch (IllegalStateException e) {
                 broken.add(e.getMessage());
             }

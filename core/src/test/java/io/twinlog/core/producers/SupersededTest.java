@@ -2,7 +2,6 @@ package io.twinlog.core.producers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.producers.TransactionalId.Standing;
 import io.twinlog.core.producers.TransactionalId.State;
 import org.junit.jupiter.api.Test;
 
@@ -23,15 +22,5 @@ class SupersededTest {
         log.next("app", used(1).carried(false, true));
 
         assertThat(log.holders()).containsExactly(new Superseded.Holder("app", 1));
-    }
-
-    /** A known issue: this fails once an entry itself tells an earlier producer ID from one that was lost. */
-    @Test
-    void onceCompactionHasTakenItsRecordsAnEarlierIdPassesForALostOne() {
-        TransactionalId last = used(2).carried(false, true).carried(false, true);
-        log.next("app", last);
-
-        assertThat(log.holders()).isEmpty();
-        assertThat(last.standing(1, (short) 1)).isEqualTo(Standing.MUST_ABORT);
     }
 }
