@@ -1,11 +1,12 @@
 """Before the link both clusters issue the same producer ID, and the standby's producer sleeps through `link create`. The
-writer's has raised its epoch, as a library does after an error. Both must be able to write after a switchover."""
+writer's has raised its epoch, as a library does after an error. Both must be able to write after a switchover.
+Where the epochs are the same, one's record must not be acknowledged as the other's retry, even once the link is gone."""
 
 import struct
 
 from lib import main, need, pair, until
 from settling import links
-from wire import Wire, text
+from wire import OUT_OF_ORDER, Wire, text
 
 OLD_EPOCH = 47
 
@@ -17,19 +18,29 @@ def idempotent(address):
     return producer
 
 
+def answer(producer, partition):
+    codes, final = [], (0, OLD_EPOCH, OUT_OF_ORDER)
+    until(lambda: codes.append(producer.produce("pay", 0, partition)) or codes[-1] in final, "a final answer")
+    return codes[-1]
+
+
 def check():
     with pair("--no-link") as p:
         busy, idle = idempotent(p.east), idempotent(p.west)
         need(busy.producer_id == idle.producer_id, "inconclusive: the IDs differ")
         idle.socket.close()
         idle.move(p.west)
-        links(p, 1, "pay")
+        links(p, 2, "pay")
+        until(lambda: busy.produce("pay", 0, 1) == 0, "the writer's record in its first epoch")
         busy.epoch += 1
         until(lambda: busy.produce("pay", 0) == 0, "the writer's record")
         p.command("switchover", p.west)
-        codes = []
-        until(lambda: codes.append(idle.produce("pay", 0)) or codes[-1] in (0, OLD_EPOCH), "a final answer")
-        need(codes[-1] == 0, "the idle producer is refused for the other's epoch")
+        idle.timestamp = busy.timestamp + 1
+        need(answer(idle, 1) == OUT_OF_ORDER, "a record is taken for the other producer's retry")
+        until(lambda: p.command("status", p.east)["promotable"], "the old writer's rejoin")
+        p.command("link delete", p.west)
+        need(answer(idle, 1) == OUT_OF_ORDER, "without the link, a record is taken for the other producer's retry")
+        need(answer(idle, 0) == 0, "the idle producer is refused for the other's epoch")
         return "both wrote"
 
 

@@ -154,7 +154,7 @@ public final class SequenceGaps implements Component {
     }
 
     /** What a cut owes producers outlasts the link, and so does the band of the partition's leader epochs. */
-    static boolean isOrWasLinked(LinkView view, TopicPartition partition, int leaderEpoch) {
+    public static boolean isOrWasLinked(LinkView view, TopicPartition partition, int leaderEpoch) {
         return view.linkOfTopic(partition.topic()) != null
                 || (EpochBands.bandOf(leaderEpoch) >= FIRST_FLIPPED_BAND && !Internal.isInternal(partition.topic()));
     }
@@ -250,7 +250,7 @@ public final class SequenceGaps implements Component {
     }
 
     /** Told "out of order" here, librdkafka would renumber the refused batches too, of which one may be stored. */
-    private void checkNoneRefused(RequestContext client, TopicPartition partition) {
+    void checkNoneRefused(RequestContext client, TopicPartition partition) {
         if (refused.get(new Lane(client.connectionId, partition)) != null) {
             toClose.put(client.connectionId, true);
             throw earlierFirst();

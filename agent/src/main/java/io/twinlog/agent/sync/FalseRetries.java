@@ -1,17 +1,22 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.BatchMetadata;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -35,7 +40,7 @@ public final class FalseRetries {
         if (batch == null
                 || broker == null
                 || !ProducerIdRanges.isShared(batch.producerId())
-                || broker.view().linkOfTopic(log.topicPartition().topic()) == null) {
+                || !wasEverLinked(broker.view(), log.topicPartition())) {
             return;
         }
         BatchMetadata stored = log.producerStateManager()
@@ -51,6 +56,13 @@ public final class FalseRetries {
                     + " with the ID " + batch.producerId() + ", which both clusters issued before they were linked;"
                     + " restart either producer.");
         }
+    }
+
+    /** The other cluster's producers stay in a log that has left its link, and so do its raised epochs. */
+    private static boolean wasEverLinked(LinkView view, TopicPartition partition) {
+        TopicImage topic = view.image().topics().getTopic(partition.topic());
+        PartitionRegistration led = topic == null ? null : topic.partitions().get(partition.partition());
+        return SequenceGaps.isOrWasLinked(view, partition, led == null ? 0 : led.leaderEpoch);
     }
 
     /** The log to which this thread is appending a client's batch. */
