@@ -64,13 +64,12 @@ final class AutoFailover {
 
     /** For a following standby that holds. */
     CompletableFuture<?> decideAgain() {
-        return new Hold(job)
-                .end(
-                        look().thenApply(sight -> new Hold.Look(
-                                sight.witness(),
-                                sight.leftMs() <= 0 && objection(sight).isEmpty())),
-                        failover,
-                        order());
+        Hold hold = new Hold(job);
+        return hold.end(
+                look().thenCompose(sight -> hold.seal(new Hold.Look(
+                        sight.witness(), sight.leftMs() <= 0 && objection(sight).isEmpty()))),
+                failover,
+                order());
     }
 
     /** The heartbeat's answers show a writer that falls silent. A deputy may become the driver at any turn. */

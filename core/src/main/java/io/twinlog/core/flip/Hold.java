@@ -40,15 +40,22 @@ final class Hold {
         return witness.grants() != null && job.site.cluster.protocolWith(job.link) >= ProtocolVersion.FOURTH;
     }
 
+    static boolean isUnderstoodByClusters(Job job) {
+        return job.site.cluster.protocolWithPeer(job.link) >= ProtocolVersion.FOURTH;
+    }
+
     static CompletableFuture<Link> begin(Job job) {
         FlipOrders.checkGenerationsLeft(job.link, job.link.generation());
         return job.site.commit(Transitions.hold(job.link, job.site.randomIds.get()));
     }
 
-    /** @param look begun in this state */
-    CompletableFuture<?> end(CompletableFuture<Look> look, FailoverOrder failover, Order order) {
-        return look.thenCompose(this::sealWitness)
-                .handle((witness, failure) -> failure == null && id.equals(witness.sealedFor()))
+    /** Whether the witness has sealed with no grant since a look that began in this state. */
+    CompletableFuture<Boolean> seal(Look look) {
+        return sealWitness(look).thenApply(witness -> id.equals(witness.sealedFor()));
+    }
+
+    CompletableFuture<?> end(CompletableFuture<Boolean> sealed, FailoverOrder failover, Order order) {
+        return sealed.exceptionally(failure -> false)
                 .thenCompose(made -> made
                         ? job.retry(() -> failover.seal(order)).thenAccept(ordered -> {})
                         : job.commit(Transitions.letGo(link)).thenAccept(stored -> {}));

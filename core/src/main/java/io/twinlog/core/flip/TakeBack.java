@@ -45,14 +45,28 @@ final class TakeBack {
 
     private void watch() {
         look().thenCompose(look ->
-                        look.due() && Hold.isUnderstood(job, look.witness()) ? Hold.begin(job) : completedFuture(link))
+                        look.due() && Hold.isUnderstoodByClusters(job) ? Hold.begin(job) : completedFuture(link))
                 .whenComplete(
                         (next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(this::watch));
     }
 
     /** For a link that holds. */
     CompletableFuture<?> decide(Order switchover) {
-        return new Hold(job).end(look(), failover, switchover.takenBackBy(ORDERED_BY));
+        Hold hold = new Hold(job);
+        CompletableFuture<Boolean> sealed = look().thenCompose(look ->
+                look.due() && look.witness().grants() == null ? sealEarlierWitness(look.witness()) : hold.seal(look));
+        return hold.end(sealed, failover, switchover.takenBackBy(ORDERED_BY));
+    }
+
+    /**
+     * A witness of 0.3.0 seals on no condition, but its answer shows whether it had granted by then. If so, the new writer
+     * keeps what it wrote, and the operator ends the stalemate.
+     */
+    private CompletableFuture<Boolean> sealEarlierWitness(Standing seen) {
+        return job.contacts
+                .sealWitnessAtOnce(link)
+                .thenApply(witness -> witness.boot().equals(seen.boot())
+                        && wasQuietAtHandover(new Renewals(witness.quietMs(), witness.left()), 0));
     }
 
     private CompletableFuture<Hold.Look> look() {

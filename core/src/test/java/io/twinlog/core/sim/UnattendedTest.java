@@ -2,6 +2,7 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy.Mode;
@@ -186,9 +187,39 @@ class UnattendedTest extends Stories {
         assertThat(world.west.brokers.get(0).acceptsWrites()).isTrue();
     }
 
-    /** A known issue: an earlier release cannot hold, and a take-back without that can lose records. */
+    /** The old writer hears nothing from the new one, which wakes at each moment around the timeout. */
     @Test
-    void inMidUpgradeAHandoverIsTakenBackOnlyByTheOperator() {
+    void aTakeBackAtAnEarlierWitnessDropsNoWrite() {
+        Set<Phase> ends = new HashSet<>();
+        for (int wakesAt = 2600; wakesAt < 3900; wakesAt += 10) {
+            world = World.atRest();
+            world.witnesses.get(World.FIRST_WITNESS).earlier = true;
+            long until = world.clock.millis() + wakesAt;
+            order(world.west, Kind.SWITCHOVER, 3000);
+            runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
+            world.west.brokers.forEach(broker -> broker.pausedUntil = until);
+            world.network.cut("east", "west", 8000);
+            world.network.cut("west", "east", 8000);
+            int generation = world.east.link().generation();
+            world.clock.runFor(20_000);
+
+            assertThat(world.promises.violation).as("woken at %d", wakesAt).isNull();
+            assertThat(world.promises.written(generation) == 0)
+                    .as("woken at %d", wakesAt)
+                    .isEqualTo(world.east.link().phase() == Phase.WRITING);
+            ends.add(world.east.link().phase());
+            if (world.east.link().phase() == Phase.REJOINING) {
+                assertThat(ask(world.east, FAILOVER)).asString().contains("fail over there");
+                ask(world.west, new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true));
+                runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+            }
+        }
+        assertThat(ends).containsExactlyInAnyOrder(Phase.WRITING, Phase.REJOINING, Phase.FOLLOWING);
+    }
+
+    /** A known issue: a new writer of an earlier release has a lease before it opens, so nothing shows that it never wrote. */
+    @Test
+    void whileAClusterRunsAnEarlierReleaseAHandoverIsTakenBackOnlyByTheOperator() {
         world.protocol = ProtocolVersion.THIRD;
         order(world.west, Kind.SWITCHOVER, 3000);
         runUntil(() -> world.east.link().phase() == Phase.REJOINING);
