@@ -152,7 +152,7 @@ public final class TopicGuard {
         return Optional.of(new ApiError(Errors.POLICY_VIOLATION, reason));
     }
 
-    /** How that refusal ends. Brokers know it by these words, also from a controller of an earlier release. */
+    /** Brokers know that refusal by these words, also from a controller of an earlier release. */
     public static String notWriter(Link link) {
         return " here: link " + link.name() + " covers it and this cluster is not the writer; do it on the writer.";
     }

@@ -17,8 +17,8 @@ import org.apache.kafka.common.requests.IncrementalAlterConfigsResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a following client repeat a change of a topic that a switchover's fence refused, until it reaches the writer. The
- * controller cannot say so itself: it does not know the listener, and the broker would ask it again instead of the client.
+ * Has a following client repeat a change of a topic, or of a group's settings, that a switchover's fence refused, until it
+ * reaches the writer. The controller cannot say so itself: it does not know the listener, and the broker would ask it again instead of the client.
  */
 final class TopicChanges {
     private static final List<ApiKeys> APIS = List.of(
@@ -57,7 +57,7 @@ final class TopicChanges {
 
     private static void reword(Link link, @Nullable String reason, Consumer<Short> error) {
         if (reason != null
-                && (reason.endsWith(TopicGuard.notWriter(link)) || reason.endsWith(PassedLeases.noLease(link)))) {
+                && (reason.contains(TopicGuard.notWriter(link)) || reason.endsWith(PassedLeases.noLease(link)))) {
             error.accept(Errors.NOT_CONTROLLER.code());
         }
     }

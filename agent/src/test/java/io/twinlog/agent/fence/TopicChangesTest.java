@@ -29,6 +29,11 @@ class TopicChangesTest {
     }
 
     @Test
+    void soIsThatOfAGroupsSettingWhichEndsWithAdvice() {
+        assertAnswers("main", FENCED + " It then crosses over.", Errors.NOT_CONTROLLER);
+    }
+
+    @Test
     void anotherLinksRefusalAndAnyOtherPolicyStayFinal() {
         assertAnswers("other", FENCED, Errors.POLICY_VIOLATION);
         assertAnswers("main", "Too many partitions.", Errors.POLICY_VIOLATION);
