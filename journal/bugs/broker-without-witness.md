@@ -16,7 +16,7 @@ A broker reported a failed connection only while its own open one worked, and ot
 
 A broker that cannot reach the witness asks another whether it can, and then reports `cannot-connect`.
 
-By reading, one broker's wrong `peer.*` login is hidden alike on a writer. That was not staged.
+One broker's wrong `peer.*` login was hidden alike: `check` passed with no problem. A broker that reaches the other cluster only through another now reports `cannot-connect` too.
 
 ## Test
 
@@ -24,4 +24,4 @@ By reading, one broker's wrong `peer.*` login is hidden alike on a writer. That 
 
 ## Cost
 
-While the witness is down, one more call from each broker every five seconds.
+While the witness or the other cluster is down, one more call from each broker every five seconds.

@@ -77,10 +77,12 @@ final class FreshConnections {
         CompletableFuture<Optional<Problem>> witness = aside(() -> tryWitness(link, presented));
         Credentials login = dialer().credentials();
         boolean onTrial = login.areOnTrial();
-        List<CompletableFuture<Optional<Problem>>> tries = due(link, onTrial).stream()
+        List<DescribeClusterBroker> others = new ArrayList<>();
+        List<Problem> problems = new ArrayList<>();
+        tryCluster(link, others).ifPresent(problems::add);
+        List<CompletableFuture<Optional<Problem>>> tries = due(others, onTrial).stream()
                 .map(other -> aside(() -> tryBroker(link, other, onTrial)))
                 .toList();
-        List<Problem> problems = new ArrayList<>();
         Futures.await(Futures.all(tries)).forEach(problem -> problem.ifPresent(problems::add));
         if (!tries.isEmpty() && problems.isEmpty()) {
             login.confirm();
@@ -109,21 +111,29 @@ final class FreshConnections {
         return CompletableFuture.supplyAsync(work, broker.threads().workers());
     }
 
+    /** A broker that cannot connect at all calls through another, so the driver would never miss it. */
+    private Optional<Problem> tryCluster(LinkSpec link, List<DescribeClusterBroker> listed) {
+        return hiddenFailure(
+                        () -> listed.addAll(broker.network()
+                                .peer(Address.peer(link))
+                                .withBroker(
+                                        TIMEOUT,
+                                        to -> broker.network()
+                                                .peerConnections()
+                                                .with(to, TIMEOUT, connection -> describe(connection, link)))
+                                .brokers()),
+                        () -> broker.network().await(Address.peer(link), new ProtocolVersion.AskVersion(), TIMEOUT))
+                .map(reason -> new Problem(
+                        "cannot-connect",
+                        true,
+                        "Broker " + broker.brokerId() + " cannot connect to the other cluster, although another can: "
+                                + reason.replaceFirst("\\.$", "") + ".",
+                        "Correct the firewall, or that broker's peer.* settings in cluster " + broker.clusterId()
+                                + "."));
+    }
+
     /** The driver tries every address. The others take them in turn, which shows a stale login of their own. */
-    private List<DescribeClusterBroker> due(LinkSpec link, boolean everyAddress) {
-        List<DescribeClusterBroker> all;
-        try {
-            all = List.copyOf(broker.network()
-                    .peer(Address.peer(link))
-                    .withBroker(
-                            TIMEOUT,
-                            to -> broker.network()
-                                    .peerConnections()
-                                    .with(to, TIMEOUT, connection -> describe(connection, link)))
-                    .brokers());
-        } catch (NoAnswer | Refusal e) {
-            return List.of();
-        }
+    private List<DescribeClusterBroker> due(List<DescribeClusterBroker> all, boolean everyAddress) {
         int next = ++turn;
         return all.stream()
                 .filter(other -> everyAddress
