@@ -14,7 +14,11 @@ A surviving worker notices the truncation, but keeps the lost changes and their 
 
 ## Fix
 
-None. No answer makes a worker drop that state; padding the topic would end the loop and leave the workers with different configs. The manual says to restart them.
+None. No answer makes a worker drop that state, and the manual says to restart them.
+
+One attempt was run by hand: a tombstone in the config topic for the lost connector, which a broker could tell from the workers' assignments. The loop ended, and both workers served. But a lost change of another
+connector's config stayed in the survivor, which went on running it while the later worker showed the old one, and nothing said so. That is worse than the loop, so no broker writes it.
+
 Stock Kafka does the same: after its config topic had lost three connectors, a second Connect 4.4.0 worker joined 6,533 times in 25 s, in one run by hand.
 
 ## Test

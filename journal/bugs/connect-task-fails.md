@@ -1,7 +1,7 @@
 # An exactly-once Connect source failed for good at a quick failover
 
 IDs: cli2-4
-State: open
+State: fixed; open for workers with another `client.id` or a heartbeat interval over 3 s
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -16,15 +16,18 @@ Each transactional producer must abort once after a failover, and Connect takes 
 
 By its source, a worker restarts its tasks only when it has found no coordinator for a heartbeat's interval. A dismissed one keeps them.
 
-One attempt failed: for ten seconds after a failover, a client whose ID starts with `connect-` found no coordinator. The worker stopped its tasks, but its session had run out too, so the leader held them back
-for `scheduled.rebalance.max.delay.ms`, five minutes. That would strike every Connect cluster. A wait between 6 s and the session's 10 s would fit only default settings on a quick machine.
+So when a task's producer has had to abort, and has no successor after 5 s, every broker hides its group's coordinator from the workers for 10 s. The coordinator repeats
+their heartbeats meanwhile (`ConnectTasks`).
 
-The failover's runbook says to restart failed tasks.
+The first attempt hid the coordinator from every Connect cluster for ten seconds after a failover. The workers' sessions ran out too, so the leader held their tasks back
+for `scheduled.rebalance.max.delay.ms`, five minutes.
+
+Only the default client IDs show a broker that a client is a task or a worker, and it is not told a worker's heartbeat interval. For other workers, the failover's runbook says to restart failed tasks.
 
 ## Test
 
-`cases/producers/connect_source.py`, expected to fail, as a race: in one run the worker restarted the task by itself.
+`cases/producers/connect_source.py` requires the task to go on, and is then expected to fail for a worker with its own `client.id`.
 
 ## Cost
 
-None.
+Every task of that Connect cluster restarts, about 15 s after the first one has failed, and pauses for some seconds.

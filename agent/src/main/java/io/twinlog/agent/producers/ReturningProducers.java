@@ -55,6 +55,7 @@ final class ReturningProducers {
     private final DoubtfulCommits doubtful;
     private final StoredRenewals stored;
     private final FormerProducers former;
+    private final ConnectTasks connect;
     /** By transactional ID, until a new instance starts here. An entry tells of its renewal only until it is used. */
     private final Recent<String, Renewal> renewed = new Recent<>(MAX_REMEMBERED);
 
@@ -82,11 +83,13 @@ final class ReturningProducers {
         doubtful = new DoubtfulCommits(broker);
         stored = new StoredRenewals(broker);
         former = new FormerProducers(broker);
+        connect = new ConnectTasks(broker);
     }
 
     void register() {
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::intercept));
         new AbortableErrors(broker).register();
+        connect.register();
     }
 
     private boolean intercept(Request request) {
@@ -244,6 +247,7 @@ final class ReturningProducers {
             return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : refuseCommit(request, asked));
         }
         refused.remove(Identity.of(asked));
+        connect.aborted(request, asked.id());
         if (givesIdentity) {
             // Only a producer's start carries its timeout, and a shorter one than it asked for would end it.
             int timeoutMs = entry == null ? Integer.MAX_VALUE : entry.timeoutMs();
