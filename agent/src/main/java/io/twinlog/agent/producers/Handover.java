@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.groups.OrphanedOffsets;
 import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
@@ -46,6 +47,7 @@ public final class Handover implements Component {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Broker broker;
+    private final SplitTransactions split;
     private final Map<Key, ShadowedIds> shadows = new ConcurrentHashMap<>();
     private final Map<Key, Settling> settlings = new ConcurrentHashMap<>();
 
@@ -64,11 +66,13 @@ public final class Handover implements Component {
 
     public Handover(Broker broker) {
         this.broker = broker;
+        split = new SplitTransactions(broker);
         new ReturningProducers(broker, this).register();
         new StalledOffsets(broker).register();
         broker.provide(Owners.class, new Owners(broker));
         broker.health().register(this::report);
         SharedIds.serve(broker);
+        OrphanedOffsets.serve(broker);
         broker.calls().serve(Steps.SettleTransactions.class, Access.NODE, (call, caller) -> {
             Link link = broker.awaitLink(call.link());
             Order order = link.state().order();
@@ -131,6 +135,7 @@ public final class Handover implements Component {
                 throw unsettled(link, partition);
             }
         }
+        split.requireNone(link);
     }
 
     private void requireSettled(int partition, Predicate<Link> links) {

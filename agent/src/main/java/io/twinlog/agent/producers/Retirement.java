@@ -1,6 +1,7 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.groups.OrphanedOffsets;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
@@ -37,10 +38,27 @@ final class Retirement {
 
     /** Fails with {@link NoAnswer} until it is done. */
     void retire(Shard shard) {
+        SplitTransactions.find(
+                        broker,
+                        link,
+                        shard,
+                        entry -> entry.belongsTo(link, broker.view()) && !hasRecordsElsewhere(entry))
+                .forEach(split -> OrphanedOffsets.abort(
+                        broker, link, split.partitions(), split.id().producerId()));
         shard.replace(shard.entries().stream().map(Entry::name).toList(), (name, present) -> retired(shard, present));
         if (staleEpochs.getOrDefault(shard.index, -1) == shard.epoch()) {
             throw shard.reload(shard.epoch() + 1);
         }
+    }
+
+    private Set<TopicPartition> elsewhere(Entry entry) {
+        return entry.partitions().stream()
+                .filter(partition -> !link.spec().coversTopic(partition.topic()))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean hasRecordsElsewhere(Entry entry) {
+        return !elsewhere(entry).stream().map(TopicPartition::topic).allMatch(Internal::isInternal);
     }
 
     private @Nullable Entry retired(Shard shard, @Nullable Entry present) {
@@ -57,11 +75,8 @@ final class Retirement {
                 staleEpochs.put(shard.index, shard.epoch());
             }
             // One that began before the link did may have records elsewhere, which still need their markers.
-            Set<TopicPartition> elsewhere = transaction.partitions().stream()
-                    .filter(partition -> !link.spec().coversTopic(partition.topic()))
-                    .collect(Collectors.toSet());
-            if (!elsewhere.stream().map(TopicPartition::topic).allMatch(Internal::isInternal)) {
-                return present.endingIn(elsewhere);
+            if (hasRecordsElsewhere(present)) {
+                return present.endingIn(elsewhere(present));
             }
         }
         return present.with(present.id().retired(Marking.tag(link.spec().id())));

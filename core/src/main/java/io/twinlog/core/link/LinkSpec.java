@@ -74,6 +74,10 @@ public record LinkSpec(
                 policy);
     }
 
+    public boolean coversAll() {
+        return topics.equals(NameFilter.ALL) && groups.equals(NameFilter.ALL);
+    }
+
     public boolean coversTopic(String topic) {
         return !Internal.isInternal(topic) && topics.matches(topic);
     }

@@ -1,0 +1,63 @@
+"""`link alter` takes a group and a topic out of two open transactions. No switchover may carry the rest of them, and one that
+aborts them must leave no offsets open on the old writer."""
+
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+
+from lib import QUIET, Short, attempt, main, named, need, pair, read, until, write
+from linking import await_ready, commit, create_topics, link
+
+
+def begin(p, name, topics, group):
+    producer = Producer(
+        {"bootstrap.servers": p.east, "transactional.id": name, "transaction.timeout.ms": 900_000, **QUIET}
+    )
+    producer.init_transactions(60)
+    producer.begin_transaction()
+    for topic in topics:
+        producer.produce(topic, name, partition=0)
+    need(producer.flush(60) == 0, "inconclusive: no records")
+    member = Consumer({"bootstrap.servers": p.east, "group.id": group, **QUIET}).consumer_group_metadata()
+    producer.send_offsets_to_transaction([TopicPartition("orders", 0, 4)], member, 60)
+    return producer
+
+
+def stable_offset(servers, group):
+    try:
+        consumer = Consumer({"bootstrap.servers": servers, "group.id": group, **QUIET})
+        return consumer.committed([TopicPartition("orders", 0)], 60)[0].offset
+    except KafkaException:
+        raise Short(f"the offsets of {group} stay open") from None
+
+
+def check():
+    with pair("--no-link") as p:
+        link(p, "main", "--topics", "orders|debits|credits", "--groups", "leaves|stays")
+        create_topics(p, "orders", "debits", "credits")
+        await_ready(p.west, "main")
+        write(p.east, "orders", named("o", 0, 10))
+        commit(p.east, "leaves", "orders", 3)
+        producers = [
+            begin(p, "by-group", ["debits"], "leaves"),
+            begin(p, "by-topic", ["debits", "credits"], "stays"),
+            begin(p, "whole", ["debits"], "stays"),
+        ]
+        p.command("link alter", p.east, "--topics", "orders|debits", "--groups", "stays", "--drop-in-use")
+        await_ready(p.west, "main")
+
+        def is_refused():
+            done = attempt("switchover", "--bootstrap-server", p.west)
+            need(done.returncode, "the switchover carried a part of a transaction")
+            return "transactions of by-group, by-topic were open" in done.stderr
+
+        until(is_refused, "a refusal that names the two", 120)
+        until(
+            lambda: not attempt("switchover", "--bootstrap-server", p.west, "--abort-open-transactions").returncode,
+            "the switchover",
+        )
+        await_ready(p.east, "main")
+        need(stable_offset(p.east, "leaves") == 3, "the aborted offset counts")
+        need(not read(p.west, "debits") and not read(p.east, "credits"), "a part is visible")
+        return f"none of the {len(producers)} is half there"
+
+
+main(check)
