@@ -20,14 +20,19 @@ must have been reached by its own group for the whole generation, since a stoppe
 Two mistakes in that were found by reading. A group whose first commit was lost has no offset, so its deletion passed: its [noted start](members-without-offsets.md) now counts too.
 And each broker timed the five minutes from when it learnt of the failover, so they began again at a restart. The coordinators now judge by the failover's own time, which is in their marks.
 
-Another application's deletion still passes after five minutes, once the link is deleted, or if nothing of its group had crossed.
-The request names no group and no generation, so it is the same as an operator's sound deletion of unread records. To refuse one is to refuse both.
+Two more were staged later: a deletion after the five minutes, and one by a group of which nothing had crossed. Only a client that outlived the failover can send either, and it comes through a following listener.
+So there a deletion needs a group that has reached its offset, unless its connection has listed offsets on the new writer. That holds for five minutes, and then while a group has yet to read past the cut.
+On a direct listener a group without an offset no longer holds up a deletion, so an operator has a way on.
+
+A stale deletion still passes if another group has reached its offset, and its own was lost whole or the five minutes are over. It also does once the link is deleted.
+The request names no group, so it is the same as the other group's sound deletion. To refuse one is to refuse both.
 
 ## Test
 
-`cases/producers/stale_requests.py`. The tester's Streams application then made all 1,000 results, in one run.
-`StaleDeletionsTest` has the window. In one run by hand, with a restart 150 s after the failover, a deletion was refused at 157 s and passed at 310 s.
+`cases/producers/stale_requests.py`, which is expected to fail for that remainder alone. The tester's Streams application made all 1,000 results, in one run.
+`by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules.
 
 ## Cost
 
 Such deletions take one call to each coordinator, and wait for one that is offline. An operator cannot delete unread records up to an offset in those five minutes.
+An application that deletes by offsets of its own, through a following listener, waits five minutes, and longer if an abandoned group has an offset there.

@@ -1,5 +1,6 @@
 """Requests that reach the new writer after a failover, but rest on what was before it: a write that the network held, a
-deletion that followed a lost commit, the commit that Flink repeats at each restart, and a write of Connect's leader."""
+deletion that followed a lost commit, the commit that Flink repeats at each restart, and a write of Connect's leader.
+One deletion is an open bug: nothing of its group had crossed, and another group had got as far."""
 
 import struct
 import time
@@ -13,11 +14,12 @@ from settling import FENCED, OTHER_PRODUCER_ID, Payer
 from wire import HUNG_UP, Wire, text
 
 THROUGH, FRESH = "payroll-byaccount-repartition", "payroll-bymonth-repartition"
+PURGED = ("orders", "jobs", "unheard", THROUGH, FRESH)
 REBALANCING = 27
 
 
-def commit(servers, topic, offset):
-    consumer = Consumer({"bootstrap.servers": servers, "group.id": "payroll", **QUIET})
+def commit(servers, topic, offset, group="payroll"):
+    consumer = Consumer({"bootstrap.servers": servers, "group.id": group, **QUIET})
     consumer.assign([TopicPartition(topic, 0)])
     consumer.committed([TopicPartition(topic, 0)], 60)
     consumer.commit(offsets=[TopicPartition(topic, 0, offset)], asynchronous=False)
@@ -58,13 +60,14 @@ class Worker(Wire):
 
 def check():
     with pair() as p:
-        p.topics(**{name: 1 for name in ("pay", "sink", "configs", "orders", "jobs", THROUGH, FRESH)})
+        p.topics(**{name: 1 for name in ("pay", "sink", "configs", *PURGED, "shared")})
         east, west = (p.layout["clusters"][name]["clients"] for name in ("east", "west"))
-        for topic in ("orders", "jobs", THROUGH, FRESH):
+        for topic in (*PURGED, "shared"):
             write(east, topic, named("r", 0, 10))
         settings = {"auto.offset.reset": "earliest", "enable.auto.commit": False}
         beginner = Polling(east, "beginner", lambda c: c.subscribe(["jobs"]), **settings)
         until(lambda: len(beginner.seen) == 10, "a new group reads", 120)
+        commit(east, "shared", 10)
         for topic in ("orders", THROUGH):
             commit(east, topic, 3)
         flink, leader = Payer(east, "sink-0-1", 1, "sink"), Payer(east, "connect-cluster-workers", 2, "configs")
@@ -78,6 +81,8 @@ def check():
         until(lambda: Wire(east, 777).produce("pay", 0) == 0, "the old writer acknowledges the write's twin")
         for topic in ("orders", THROUGH, FRESH):
             commit(east, topic, 10)
+        for topic in ("unheard", "shared"):
+            commit(east, topic, 10, "newcomer")
         beginner.consumer.commit(offsets=[TopicPartition("jobs", 0, 10)], asynchronous=False)
         p.fail_over()
         until(lambda: Wire(west, 779).produce("pay", 0) == 0, "west writes")
@@ -88,13 +93,15 @@ def check():
         else:
             need(held.produce("pay", 0) == 0, "the write is refused on a new connection too")
 
-        for topic in ("orders", "jobs", THROUGH, FRESH):
+        for topic in PURGED:
             if delete(west, topic, 10) or len(read(p.west, topic)) != 10:
                 wrong.append(f"unread records of {topic} are deleted")
         if not wrong:
             need(delete(west, THROUGH, 3), "a deletion up to the group's offset is refused")
             commit(west, THROUGH, 10)
             need(delete(west, THROUGH, 10), "a deletion is refused although the group has read the records again")
+            for topic in ("jobs", "unheard"):
+                need(delete(p.west, topic, 10), f"an operator's deletion in {topic} is refused on a direct listener")
 
         flink.move(west)
         answers = [flink.end(True) for _ in range(2)]
@@ -111,7 +118,8 @@ def check():
         if worker.beat() != REBALANCING:
             wrong.append("Connect's leader is not made to claim its topic again")
         need(not wrong, wrong)
+        need(not delete(west, "shared", 10), "a lost group's deletion passes where another group has reached it")
         return "none took effect, and each client can go on"
 
 
-main(check)
+main(check, known="^a lost group's deletion passes")

@@ -2,8 +2,15 @@ package io.twinlog.agent.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.groups.StaleDeletions.Deletion;
+import io.twinlog.agent.groups.StaleDeletions.Judged;
+import io.twinlog.agent.groups.StaleDeletions.Survivors;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.GroupMark.Failover;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class StaleDeletionsTest {
@@ -26,5 +33,27 @@ class StaleDeletionsTest {
                 .isTrue();
         assertThat(StaleDeletions.mayBeRecent(new GroupMark(true, 1, new Failover(1, 0)), 3, later))
                 .isTrue();
+    }
+
+    @Test
+    void aLateDeletionWaitsForAGroupThatHasReadNothingNew() {
+        assertThat(refusesLate(Map.of("g", 30L), null)).isTrue();
+        assertThat(refusesLate(Map.of("g", 50L), null)).isTrue();
+        assertThat(refusesLate(Map.of(), "g")).isTrue();
+    }
+
+    @Test
+    void noOtherGroupHoldsUpALateDeletion() {
+        assertThat(refusesLate(Map.of(), null)).isFalse();
+        assertThat(refusesLate(Map.of("reading", 51L, "outOfRange", 9L), null)).isFalse();
+        assertThat(refusesLate(Map.of("stopped", 30L, "deleter", 80L), "away")).isFalse();
+    }
+
+    /** A deletion up to 80, of a log that starts at 10 and was cut at 50. */
+    private static boolean refusesLate(Map<String, Long> offsets, @Nullable String unplaced) {
+        var deletion = new Deletion("t", 0, 80, false, false, false, new Survivors(10, 50));
+        var judged = new Judged(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        StaleDeletions.judge(deletion, false, offsets, unplaced, judged);
+        return !StaleDeletions.reasons(List.of(deletion), List.of(judged)).isEmpty();
     }
 }
