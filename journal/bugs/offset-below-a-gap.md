@@ -1,7 +1,7 @@
 # A group skipped to the end after a failover behind a gap
 
 IDs: hist-1, bgrp-1
-State: fixed; open for what the README's known issues list
+State: fixed
 Found by: a model testing histories of clients' requests
 
 ## How it showed
@@ -20,9 +20,10 @@ they are lowered too (`StoredOffsets`), also at a late cut. The last two causes 
 
 Storing every start was wrong: a group that had been out of range for long then got no exception under `none` (bgrp-1, found by a model testing the fix).
 
-Left over, and seen only in the code: a Java member that joins while such a partition is still closed gets the offset as it is, since the start is not known yet. A leader can only send it back.
-
 A late cut did not know of an `early-deletion`, since the report has only the gaps. The first cuts now hold a start of 0 for each closed partition then, which the late cut replaces.
+
+A member that joined while such a partition was still closed got the offset as it was, since the start was not known yet. Java and librdkafka both skipped 80 of 80 records.
+The leader now remembers who waited at the closed partition, and serves their fetches from its start (`LateStarts`).
 
 ## Test
 

@@ -2,14 +2,17 @@
 cut to come. A Java member must read the open partition and commit, and the admin client must not say that the group has no
 offset in the closed one. Once that opens, the member must skip nothing there.
 
-Another group's offsets lie below the logs' starts, of which one is past a gap. Only there may it be raised."""
+Another group's offsets lie below the logs' starts, of which one is past a gap. Only there may it be raised. So must that of
+a Java and a librdkafka member that join while the partition is closed, or they would jump to its end."""
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from lib import QUIET, Java, Short, admin, main, missing, named, need, pair, until, write
 from logs import extent, named_in, state, trim
-from polling import stored
+from polling import Polling, finish, stored
+
+EARLY = ("java", "librdkafka")
 
 
 def check():
@@ -36,6 +39,10 @@ def check():
         consumer.commit(offsets=offsets, asynchronous=False)
         behind = Consumer({"bootstrap.servers": p.east, "group.id": "behind", **QUIET})
         behind.commit(offsets=[TopicPartition("t", index, 5) for index in (0, 1)], asynchronous=False)
+        for group in EARLY:
+            early = Consumer({"bootstrap.servers": p.east, "group.id": group, **QUIET})
+            early.commit(offsets=[TopicPartition("t", opened, 100), TopicPartition("t", closed, 5)], asynchronous=False)
+            until(lambda: stored(p.west, group, "t", closed) == 5, "an early group's commit on the standby")
         p.settle()
         for index in (0, 1):
             until(lambda: stored(p.west, "behind", "t", index) == 5, "the other group's commit on the standby")
@@ -59,6 +66,12 @@ def check():
             ) from None
         need(tool.lines == ["failed"], f"the admin client listed only {tool.lines}")
 
+        early = {
+            "java": Java(p, "early", "Reader", alive, "t", "group.id=java").lines,
+            "librdkafka": Polling(alive, "librdkafka", lambda c: c.subscribe(["t"])).seen,
+        }
+        until(lambda: all("new99" in seen for seen in early.values()), "the early members read the open partition", 120)
+
         member.tell("hold")
         until(lambda: "holding" in member.lines, "the member is busy")
         p.act("start", "west/202")
@@ -75,6 +88,9 @@ def check():
         until(lambda: late[-1] in member.lines, "the member reads the other partition")
         gone = missing(late, member.lines)
         need(not gone, gone)
+        finish(p.west, "t", early.values(), closed)
+        skipped = {group: gone for group, seen in early.items() if (gone := missing(named("old", 20, 100), seen))}
+        need(not skipped, f"members that joined while the partition was closed: {skipped}")
         return "the closed partition held up no other"
 
 

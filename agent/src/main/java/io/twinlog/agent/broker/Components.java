@@ -50,6 +50,7 @@ final class Components {
         // Groups.
         all.add(new io.twinlog.agent.groups.Groups(broker));
         all.add(new io.twinlog.agent.groups.StaleDeletions(broker));
+        all.add(new io.twinlog.agent.groups.LateStarts(broker));
         all.add(new io.twinlog.agent.groups.ConnectLeaders(broker));
 
         // Topic sync, upgrades and status.
