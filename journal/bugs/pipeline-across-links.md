@@ -19,9 +19,14 @@ failover of a healthy link would undo commits without bound (`groups_across_link
 
 Nor would it be a whole cure. If only the results' link fails over, the commits are on a writer that goes on, and nothing may take them back.
 
+No rule can serve both cases. A consumer of one link and an unrelated producer of the other send the very requests that this pipeline sends.
+For them a healthy link must keep all but its last second of commits, and for the pipeline it must undo them.
+
+So `failover --all-links` only names each link that was over a second behind another. A replay of its quarantine brings the results back.
+
 ## Test
 
-`cases/groups/pipeline_across_links.py`, expected to fail.
+`cases/groups/pipeline_across_links.py`, expected to fail once the failover has named the link.
 
 ## Cost
 

@@ -6,7 +6,7 @@ import time
 
 from confluent_kafka import Consumer, Producer
 
-from lib import CONTROL, QUIET, main, missing, named, need, pair, read, until, write
+from lib import CONTROL, QUIET, attempt, main, missing, named, need, pair, read, until, write
 from linking import await_ready, create_topics, link
 from polling import stored
 
@@ -50,7 +50,9 @@ def check():
         # Not a condition, since these commits should never come.
         time.sleep(3)
         p.act("kill", "east")
-        p.command("failover", p.west, "--all-links")
+        done = attempt("failover", "--bootstrap-server", p.west, "--all-links")
+        need(done.returncode == 0, f"inconclusive: the failover failed: {done.stdout[-400:]} {done.stderr[-200:]}")
+        need(CONTROL or "Link 'b' may be behind" in done.stdout, "the failover does not name the link that is behind")
         need(orders[-1] not in read(p.west, "b.out"), "inconclusive: the backlog had crossed")
         write(p.west, "a.in", ["end"])
         relay(p.west, "end")

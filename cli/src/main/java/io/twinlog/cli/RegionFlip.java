@@ -11,12 +11,18 @@ import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.store.Json;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One flip of all of a cluster's links. They flip side by side, and one that is refused holds up no other. */
 record RegionFlip(List<Outcome> outcomes) {
+    /** Healthy links' loss windows begin this close together. */
+    private static final long CLOSE_MS = 1000;
+
     interface Flip {
         FlipReport of(String link) throws InterruptedException;
     }
@@ -72,18 +78,42 @@ record RegionFlip(List<Outcome> outcomes) {
         return json;
     }
 
+    /** A commit waits only for its own link, so each of these may have lost results of another link's groups. */
+    private String laggards() {
+        Map<String, Long> keptUntilMs = new TreeMap<>();
+        for (Outcome outcome : outcomes) {
+            FlipReport report = outcome.report();
+            FlipReport.LossWindow window = report == null ? null : report.lossWindow();
+            if (window != null) {
+                keptUntilMs.put(outcome.link(), Objects.requireNonNullElse(window.fromMs(), 0L));
+            } else if (outcome.error() == null) {
+                keptUntilMs.put(outcome.link(), Long.MAX_VALUE);
+            }
+        }
+        long latestMs = keptUntilMs.values().stream().reduce(0L, Math::max);
+        return keptUntilMs.entrySet().stream()
+                .filter(link -> latestMs - link.getValue() > CLOSE_MS)
+                .map(link ->
+                        ("Link '%s' may be behind another. A pipeline without transactions that writes its topics from"
+                                        + " another link's group will not redo lost results; replay them after the rejoin.\n\n")
+                                .formatted(link.getKey()))
+                .collect(Collectors.joining());
+    }
+
     /** Failures come last, where they stay on the screen. */
     String text(Remote cluster) {
-        return outcomes.stream()
-                .sorted(Comparator.comparing(outcome -> outcome.error() != null))
-                .map(outcome -> {
-                    if (outcome.report() != null) {
-                        return FlipText.of(outcome.report(), cluster.subject()).stripTrailing();
-                    }
-                    return outcome.error() == null
-                            ? "%s goes on writing link '%s'.".formatted(cluster.subject(), outcome.link())
-                            : "FAILED for link '%s': %s".formatted(outcome.link(), outcome.error());
-                })
-                .collect(Collectors.joining("\n\n"));
+        return laggards()
+                + outcomes.stream()
+                        .sorted(Comparator.comparing(outcome -> outcome.error() != null))
+                        .map(outcome -> {
+                            if (outcome.report() != null) {
+                                return FlipText.of(outcome.report(), cluster.subject())
+                                        .stripTrailing();
+                            }
+                            return outcome.error() == null
+                                    ? "%s goes on writing link '%s'.".formatted(cluster.subject(), outcome.link())
+                                    : "FAILED for link '%s': %s".formatted(outcome.link(), outcome.error());
+                        })
+                        .collect(Collectors.joining("\n\n"));
     }
 }
