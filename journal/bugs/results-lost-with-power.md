@@ -23,16 +23,19 @@ also where the coordinator's own log has later ones. Any other failover is as be
 The first version took the older commit for the lower one. It undid a reset and dropped a first offset that was set by hand, so groups skipped (blog-2, found by a model testing the fix).
 Now the lowest of the marked offset and all since counts. A group with no marked offset keeps none only if its start is noted, and else its lowest.
 
-So results can still be lost if a pipeline's first commit is that recent, and it uses `assign()` or its start was lost too. And a coordinator keeps its later offset if the shadow has lost the
-generation's first records, or is being copied again.
-A broker that is still down at the failover leaves no note. Only the lost start is staged: `results_lost_with_their_start.py` is the case as it first failed, and may fail as a race. It passed its three runs.
-`resets_and_power.py` has blog-2.
+The shadow could lose that start while the coordinator kept the first commit. The standby's coordinator now copies starts too, ahead of the commit and in the same log (`CopiedStarts`).
+
+A broker that is still down at the failover leaves no note. If a closed partition has no in-sync replica that answers or stopped cleanly, the promotion now leaves one for it (`AbsentCopies`).
+
+Results can still be lost if a pipeline uses `assign()` and its first commit is that recent. It has no start, and its commit is the same request as a first offset that is set by hand, which blog-2 showed must stand.
+And a coordinator keeps its later offset if the shadow has lost the generation's first records, or is being copied again. It has no earlier one then, and with none a group would skip.
 
 ## Test
 
-The case `results_lost_with_power`, which was an expected failure before, and `CausesTest`.
+The cases `results_lost_with_power`, `results_on_an_absent_broker` and `resets_and_power` (blog-2), and `CausesTest`.
+`results_lost_with_their_start` has the lost start, and is expected to fail for `assign()` alone.
 
 ## Cost
 
-After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted.
+After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted, or was killed with the only copy of a partition.
 A log start takes one more pass of the point to cross, and a round if a leader of the writer has changed. The metadata log gets one more record every 2 to 10 s.

@@ -5,4 +5,4 @@ without the results that were acknowledged before it. CONTROL=1 only kills the s
 from lib import main
 from power import lose_results_with_power
 
-main(lambda: lose_results_with_power(start_is_on_disk=True))
+main(lose_results_with_power)

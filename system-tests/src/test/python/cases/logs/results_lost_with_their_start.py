@@ -1,11 +1,83 @@
-"""As results_lost_with_power.py, with a pipeline that began only seconds before."""
+"""Two plain pipelines make their first commit, the standby loses power, and the writer dies. The standby's coordinator keeps
+the commits. Its copy of the results loses them all, and its offsets shadow all that tells of the pipelines' beginning.
+Neither may resume beyond its results. The one that uses assign() is an open bug."""
 
-from lib import main
-from power import lose_results_with_power
+import glob
+import json
+import os
+import signal
+import time
 
-# What a loss of power takes is up to the kernel.
-main(
-    lambda: lose_results_with_power(start_is_on_disk=False),
-    known="have no result, in partitions that opened",
-    race=True,
-)
+from confluent_kafka import Consumer, TopicPartition
+
+from lib import QUIET, attempt, main, missing, named, need, pair, read, until, write
+from logs import commit
+from nodes import pids
+from polling import stored
+
+INPUTS = named("i", 0, 20)
+BEGIN = {"member": lambda c: c.subscribe(["in"]), "assigned": lambda c: c.assign([TopicPartition("in", 0)])}
+
+
+def consume(servers, group, last):
+    settings = {"group.id": group, "auto.offset.reset": "earliest", "enable.auto.commit": False}
+    consumer, seen = Consumer({"bootstrap.servers": servers, **settings, **QUIET}), []
+    BEGIN[group](consumer)
+
+    def has_read():
+        seen.extend(message.value().decode() for message in consumer.consume(100, 0.2) if not message.error())
+        return last in seen
+
+    until(has_read, f"{group} reads {last}", 120)
+    return consumer, seen
+
+
+def sizes(p, topic):
+    return {file: os.path.getsize(file) for file in glob.glob(f"{p.folder}/west/**/{topic}-*/*.log", recursive=True)}
+
+
+def check():
+    with pair("--set", "group.initial.rebalance.delay.ms=0") as p:
+        p.topics(**{"in": 1, "out": 1})
+        write(p.east, "in", INPUTS)
+        commit(p.east, "idle", "in", 7)
+        p.settle()
+        until(lambda: stored(p.west, "idle", "in") == 7, "an earlier commit crosses")
+        synced = {**sizes(p, "__twinlog.*.offsets"), **sizes(p, "out")}
+        consumers = {group: consume(p.clients, group, INPUTS[-1])[0] for group in BEGIN}
+        # Until the recovery point covers the start, so that the shadow is found short.
+        time.sleep(15)
+        write(p.east, "out", INPUTS)
+        for consumer in consumers.values():
+            consumer.commit(asynchronous=False)
+        until(lambda: all(stored(p.west, group, "in") == len(INPUTS) for group in BEGIN), "the commits cross")
+        for pid in pids(p, "west"):
+            os.kill(pid, signal.SIGKILL)
+        for consumer in consumers.values():
+            consumer.close()
+        p.act("kill", "west")
+        p.act("kill", "east")
+        for file, size in synced.items():
+            os.truncate(file, size)
+        for file in glob.glob(f"{p.folder}/west/**/twinlog-boot", recursive=True):
+            with open(file, "w") as boot:
+                boot.write("before the loss of power")
+        p.act("start", "west")
+        answers = []
+
+        def has_failed_over():
+            answers.append(attempt("failover", "--bootstrap-server", p.west, "--json").stdout)
+            return '"partitions"' in answers[-1]
+
+        until(has_failed_over, "the failover", 120)
+        if json.loads(answers[-1])["pending"]:
+            return "a sweep marked the results just in time, so their partition stays closed"
+        need(stored(p.west, "idle", "in") == 7, "an earlier commit is gone")
+        write(p.west, "in", ["end"])
+        for group in BEGIN:
+            gone = missing(INPUTS, read(p.west, "out") + consume(p.clients, group, "end")[1])
+            need(not gone, f"{group} has inputs without a result: {gone}")
+        return "every input has its result"
+
+
+main(check, known="^assigned has inputs without a result", race=True)

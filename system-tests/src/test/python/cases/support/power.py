@@ -15,15 +15,13 @@ N, PARTS = 400, 40
 SYNCED = 35  # Seconds after which the kernel has written a record.
 
 
-def lose_results_with_power(start_is_on_disk):
+def lose_results_with_power():
     with pair() as p:
         p.topics(**{"in": 1, "out": PARTS})
         write(p.clients, "in", named("i", 0, N))
         p.settle()
         commit(p.east, "idle", "in", 7)
         until(lambda: stored(p.west, "idle", "in") == 7, "an earlier commit crosses")
-        if not start_is_on_disk:
-            time.sleep(SYNCED)
         c = Consumer(
             {
                 "bootstrap.servers": p.clients,
@@ -52,8 +50,7 @@ def lose_results_with_power(start_is_on_disk):
         w.list_topics(timeout=20)
         while len(batch) < N:
             batch += [m for m in c.consume(N, 1) if not m.error()]
-        if start_is_on_disk:
-            time.sleep(SYNCED)
+        time.sleep(SYNCED)
         for m in batch:
             pr.produce("out", m.value(), partition=m.offset() % PARTS, on_delivery=lambda e, _: e and failed.append(e))
         need(pr.flush(30) == 0 and not failed, "inconclusive: results")

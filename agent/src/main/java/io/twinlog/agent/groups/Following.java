@@ -30,6 +30,7 @@ final class Following {
     private final int generation;
     private final Consumer<Link> beforeFirstCopy;
     private final Unplaced unplaced;
+    private final CopiedStarts starts;
     private boolean dismissed;
     private @Nullable Basis replacedOn;
     private volatile @Nullable LinkSpec replacedFor;
@@ -49,6 +50,7 @@ final class Following {
         this.coordinator = coordinator;
         this.reader = reader;
         unplaced = new Unplaced(coordinator);
+        starts = new CopiedStarts(generation);
         this.generation = generation;
     }
 
@@ -143,6 +145,7 @@ final class Following {
             boolean startOver,
             List<CoordinatorRecord> records) {
         checkStillFollows(shard);
+        starts.copy(shard, read.get(GroupMark.group(shard.link().spec())), basis.whole(), records);
         Set<String> again = new HashSet<>(shard.localGroups());
         Set<String> own = guests.stream().filter(again::contains).collect(Collectors.toSet());
         var groups = Copies.withoutOwn(shard, basis.whole() ? read : Copies.overEarlier(shard, read), own);

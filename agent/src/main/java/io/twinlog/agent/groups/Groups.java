@@ -63,6 +63,7 @@ public final class Groups implements Component {
     private final Resets resets;
     private final OldBuffers oldBuffers;
     private final EarlyMarkers earlyMarkers;
+    private final AbsentCopies absentCopies;
     private final Map<Key, Keeper> keepers = new ConcurrentHashMap<>();
 
     private record Key(UUID link, int index) {}
@@ -78,6 +79,7 @@ public final class Groups implements Component {
         resets = new Resets(broker, lostStarts);
         oldBuffers = new OldBuffers(broker);
         earlyMarkers = new EarlyMarkers(broker);
+        absentCopies = new AbsentCopies(broker);
 
         shareGroups = new ShareGroups(broker, this::coordinatorOf);
         LostReads.serve(broker);
@@ -222,7 +224,7 @@ public final class Groups implements Component {
                     Key key = new Key(link.spec().id(), index);
                     led.add(key);
                     if (changed || !keepers.containsKey(key)) {
-                        keepers.computeIfAbsent(key, same -> new Keeper(broker, link.spec(), index))
+                        keepers.computeIfAbsent(key, same -> new Keeper(broker, link.spec(), index, absentCopies))
                                 .wake();
                     }
                 }
@@ -250,6 +252,9 @@ public final class Groups implements Component {
                             () -> syncShareGroups(link), broker.threads().workers())
                     .completeOnTimeout(null, SHARE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
                     .join();
+        }
+        if (link.phase() == Phase.FENCED) {
+            keepersOf(link).values().forEach(keeper -> keeper.coordinator().submit(Departures::tell));
         }
         var writes = CoordinatorInternals.runtime(broker)
                 .scheduleWriteAllOperation(

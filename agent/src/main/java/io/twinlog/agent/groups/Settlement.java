@@ -62,6 +62,9 @@ final class Settlement {
             clear(reader.ledger().names(), guests);
         }
         if (described) {
+            if (reader.hasLostPower()) {
+                CopiedStarts.recover(coordinator, reader, cuts.generation() - 1);
+            }
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
             boolean whole = reader.isWhole();

@@ -93,6 +93,10 @@ public final class GroupLedger<R> {
         }
     }
 
+    public @Nullable R membership(String group, Object key) {
+        return membership.getOrDefault(group, Map.of()).get(key);
+    }
+
     /**
      * Lets the decided transactions count, up to the first whose marker is not covered.
      *
