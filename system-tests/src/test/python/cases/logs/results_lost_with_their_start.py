@@ -1,5 +1,5 @@
 """Two plain pipelines make their first commit, the standby loses power, and the writer dies. The standby's coordinator keeps
-the commits. Its copy of the results loses them all, and its offsets shadow all that tells of the pipelines' beginning.
+the commits. Its copy of the results loses them all, and its offsets shadow all that tells of the member's beginning.
 Neither may resume beyond its results. The one that uses assign() is an open bug."""
 
 import glob
@@ -8,7 +8,7 @@ import os
 import signal
 import time
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 
 from lib import QUIET, attempt, main, missing, named, need, pair, read, until, write
 from logs import commit
@@ -16,6 +16,7 @@ from nodes import pids
 from polling import stored
 
 INPUTS = named("i", 0, 20)
+SHADOW = "__twinlog.*.offsets"
 BEGIN = {"member": lambda c: c.subscribe(["in"]), "assigned": lambda c: c.assign([TopicPartition("in", 0)])}
 
 
@@ -40,17 +41,30 @@ def check():
     with pair("--set", "group.initial.rebalance.delay.ms=0") as p:
         p.topics(**{"in": 1, "out": 1})
         write(p.east, "in", INPUTS)
+        write(p.east, "out", ["earlier"])
         commit(p.east, "idle", "in", 7)
         p.settle()
         until(lambda: stored(p.west, "idle", "in") == 7, "an earlier commit crosses")
-        synced = {**sizes(p, "__twinlog.*.offsets"), **sizes(p, "out")}
+        until(lambda: read(p.west, "out"), "an earlier result crosses")
+        before, synced = sizes(p, SHADOW), sizes(p, "out")
         consumers = {group: consume(p.clients, group, INPUTS[-1])[0] for group in BEGIN}
+        producer = Producer({"bootstrap.servers": p.east, "enable.idempotence": True, **QUIET})
+        producer.list_topics("out", 30)
+        watchers = [Consumer({"bootstrap.servers": p.west, "group.id": group, **QUIET}) for group in BEGIN]
+
+        def offsets():
+            return {each.committed([TopicPartition("in", 0)], 60)[0].offset for each in watchers}
+
+        offsets()
         # Until the recovery point covers the start, so that the shadow is found short.
         time.sleep(15)
-        write(p.east, "out", INPUTS)
+        synced.update({file: before[file] for file, size in sizes(p, SHADOW).items() if size > before[file]})
+        for value in INPUTS:
+            producer.produce("out", value)
+        need(producer.flush(60) == 0, "inconclusive: the results were not written")
         for consumer in consumers.values():
             consumer.commit(asynchronous=False)
-        until(lambda: all(stored(p.west, group, "in") == len(INPUTS) for group in BEGIN), "the commits cross")
+        until(lambda: offsets() == {len(INPUTS)}, "the commits cross")
         for pid in pids(p, "west"):
             os.kill(pid, signal.SIGKILL)
         for consumer in consumers.values():

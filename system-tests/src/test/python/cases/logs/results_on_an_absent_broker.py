@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from lib import QUIET, Short, admin, create_topic, main, named, need, pair, read, until, write
@@ -36,11 +36,21 @@ def check():
         [folder] = glob.glob(f"{p.folder}/west/202/**/t-{results}", recursive=True)
         [segment] = glob.glob(f"{folder}/*.log")
         synced = os.path.getsize(segment)
+        # Connected in advance, so that the next sweep seldom comes between the results and the kill.
+        producer = Producer({"bootstrap.servers": p.east, "enable.idempotence": True, **QUIET})
+        producer.list_topics("t", 30)
+        watcher = Consumer({"bootstrap.servers": p.west, "group.id": "g", **QUIET})
+        watcher.committed([TopicPartition("t", inputs)], 60)
         time.sleep(MARKED)
 
-        write(p.east, "t", named("i", 10, 20), results)
+        for value in named("i", 10, 20):
+            producer.produce("t", value, partition=results)
+        need(producer.flush(60) == 0, "inconclusive: the results were not written")
         pipeline.commit(offsets=[TopicPartition("t", inputs, 20)], asynchronous=False)
-        until(lambda: stored(p.west, "g", "t", inputs) == 20, "the second commit on the standby")
+        until(
+            lambda: watcher.committed([TopicPartition("t", inputs)], 60)[0].offset == 20,
+            "the second commit on the standby",
+        )
         os.kill(pids(p, "west")[1], signal.SIGKILL)
         p.act("kill", "west/202")
         os.truncate(segment, synced)
@@ -54,9 +64,9 @@ def check():
 
         # A sweep may have marked the results just in time, and then their partition stays closed.
         p.act("start", "west/202")
-        try:
-            write(p.west, "t", ["after"], results)
-        except Short:
+        producer = Producer({"bootstrap.servers": p.west, **QUIET})
+        producer.produce("t", "after", partition=results)
+        if producer.flush(90):
             return "the short partition stays closed"
         raise Short(f"the group resumes at {at}, and the results are {read(p.west, 't', results)}")
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * that is assumed, since by the time it is known the groups have gone on past the results that it lost.
  */
 final class AbsentCopies {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     private final Broker broker;
 
@@ -85,8 +85,8 @@ final class AbsentCopies {
     /** One that stopped cleanly has synced its logs, and one that answers has left its own note. */
     private CompletableFuture<Boolean> isAccountedFor(LinkView view, Link link, int id) {
         BrokerRegistration registration = view.image().cluster().broker(id);
-        if (registration != null && registration.inControlledShutdown()) {
-            return CompletableFuture.completedFuture(true);
+        if (registration == null || registration.fenced() || registration.inControlledShutdown()) {
+            return CompletableFuture.completedFuture(registration != null && registration.inControlledShutdown());
         }
         var call = new RecallKeptUntil(new Source(link.name(), link.spec().id(), link.generation()));
         return broker.network().call(new Address.Broker(id), call, TIMEOUT).handle((any, silent) -> silent == null);
