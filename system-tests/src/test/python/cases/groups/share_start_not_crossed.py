@@ -1,6 +1,8 @@
 """`latest` share groups have no start offset on the standby at a failover, and are busy then. One began behind another
 topic's backlog, and one behind a cut line, where an old group also took up the topic. None may skip a record that
-survives, or one written to the new writer. A group that is new after the failover begins at the end."""
+survives, or one written to the new writer. A group that is new after the failover begins at the end.
+
+An idle group is reset as soon as the new writer allows it, and later loses its offsets by an order. Both must stand."""
 
 import os
 import time
@@ -19,6 +21,12 @@ def begin(p, servers, topic, *groups):
     readers = [Java(p, f"{group}-{topic}", "ShareReader", p.clients, topic, group) for group in groups]
     finish(servers, topic, [reader.lines for reader in readers])
     return readers
+
+
+def order(p, servers, *steps):
+    tool = Java(p, "tool", "Queue", servers, *steps)
+    until(lambda: "done" in tool.lines, f"the orders {steps}", 180)
+    return tool.lines
 
 
 def hold(p, readers):
@@ -48,6 +56,8 @@ def check():
         p.topics(t=1, earlier=1, bulk=1)
         begin(p, p.east, "earlier", "old")
         write(p.east, "t", named("before", 0, 10))
+        order(p, p.east, "5")
+        await_beginning(p, "queue")
         p.settle()
 
         p.command("link alter", p.east, "--throttle", "100000")
@@ -64,7 +74,9 @@ def check():
         p.lag()
         unheard = begin(p, p.east, "t", "cut", "old")
         hold(p, unheard)
-        _, cuts = p.fail_over()
+        p.act("kill", "east")
+        reset = Java(p, "reset", "Queue", p.clients, "2")
+        cuts = {(e["topic"], e["partition"]): e["cut_offset"] for e in p.command("failover", p.west)["partitions"]}
         need(cuts["bulk", 0] < 400, "inconclusive: there was no backlog")
 
         new = named("new", 0, 100)
@@ -78,6 +90,13 @@ def check():
         need(not wrong, wrong)
         need("before0" not in behind.lines + unheard[0].lines + unheard[1].lines, "a group went back before its start")
         need(not set(new) & set(newcomer.lines), "a new group began before the end")
+
+        until(lambda: "done" in reset.lines, "the reset", 180)
+        start = order(p, p.west, "start", "forget")[0]
+        wrong = [f"after a reset to 2 it has the {start}"] * (start != "start 2")
+        [again] = begin(p, p.west, "t", "queue")
+        wrong += ["without offsets it began before the end"] * bool(set(new) & set(again.lines))
+        need(not wrong, wrong)
         return "nothing skipped"
 
 

@@ -66,6 +66,7 @@ public final class ShareGroups {
         leaders = new ShareLeaders(broker);
         starts = new ShareStarts(broker, coordinators);
         new ShareFetches(broker, leaders);
+        new ShareChanges(broker, coordinators);
     }
 
     /** What a leader's advice calls as it loads a share partition. Returns the start offset. */
