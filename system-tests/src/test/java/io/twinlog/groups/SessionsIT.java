@@ -18,10 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.HeartbeatRequest;
+import org.apache.kafka.common.requests.HeartbeatResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.requests.SyncGroupResponse;
 import org.junit.jupiter.api.Test;
@@ -60,7 +64,7 @@ class SessionsIT {
                     hasty.subscribe(List.of(ORDERS.topic()));
                     Clients.soon()
                             .until(() -> !hasty.poll(Duration.ofMillis(50)).isEmpty());
-                    switchOverSlowlyPastARebalance(sandbox);
+                    switchOverSlowlyPastARebalance(sandbox, hasty.groupMetadata());
                     assertThatCode(hasty::commitSync)
                             .as("a member whose heartbeats outlasted its session in the fence")
                             .doesNotThrowAnyException();
@@ -84,24 +88,34 @@ class SessionsIT {
         }
     }
 
-    /** The Java consumer throws from poll if its SyncGroup is told that the coordinator is loading. */
-    private static void switchOverSlowlyPastARebalance(Sandbox sandbox) throws Exception {
+    /**
+     * The Java consumer throws from poll if its SyncGroup is told that the coordinator is loading, and librdkafka ends its
+     * own session if its heartbeats are.
+     */
+    private static void switchOverSlowlyPastARebalance(Sandbox sandbox, ConsumerGroupMetadata stable) throws Exception {
         Node writer = sandbox.east().brokers().get(0);
         var sync = new SyncGroupRequest.Builder(new SyncGroupRequestData()
                 .setGroupId("rebalancing")
                 .setProtocolType("consumer")
                 .setProtocolName("range"));
+        var heartbeat = new HeartbeatRequest.Builder(new HeartbeatRequestData()
+                .setGroupId(stable.groupId())
+                .setMemberId(stable.memberId())
+                .setGenerationId(stable.generationId()));
         CompletableFuture<?> switchover;
         Errors answer;
+        Errors beat;
         try (KafkaConnection member = KafkaConnection.open(
                         Endpoint.parse(writer.address(Node.CLIENTS)), Dialer.of(Map::of), Clients.LIMIT);
                 Breakpoint fenced = new Breakpoint(sandbox, writer, "io.twinlog.agent.groups.Groups", "flush")) {
             switchover = CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "switchover", "--timeout", "90s"));
             fenced.await();
             answer = member.<SyncGroupResponse>call(sync, Clients.LIMIT).error();
+            beat = member.<HeartbeatResponse>call(heartbeat, Clients.LIMIT).error();
             Thread.sleep(SHORT_SESSION.plusSeconds(2).toMillis());
         }
         switchover.join();
         assertThat(answer).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+        assertThat(beat).isEqualTo(Errors.NONE);
     }
 }
