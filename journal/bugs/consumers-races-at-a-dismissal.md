@@ -31,4 +31,5 @@ The deadlock needs a check that is unanswered when its broker leaves the list. I
 
 ## Test
 
-No expected failure. K85 and the skip need no Twinlog, and the other two could not be brought about. `StreamsThreadsIT` guards the 5 s.
+K85 is an expected failure in `cases/groups/before_the_next_heartbeat.py`, and the skip in `by-hand/queue_at_an_election.py`.
+The deadlock and K39 have none. Each turns on the order of two threads inside the client, and neither has shown on this tree. `StreamsThreadsIT` guards the 5 s.

@@ -1,7 +1,7 @@
 # A dismissed member that seeks reads out of order until its next heartbeat
 
 IDs: cli-9
-State: fixed for a refused commit; open for a seek that has another cause
+State: fixed for Java; open for librdkafka
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -20,15 +20,19 @@ Read in the client's log. A seek drops the leader epoch, so nothing finds the tr
 
 A dismissed Java member of the consumer protocol hears of that from its heartbeat first. Until then its commits get a retriable error, so `commitSync` fails only once the member has stopped fetching (`Returns.awaitsHeartbeat`).
 
-Left over, with no fix tried: a seek in that interval after a listener's own failure, a failed `commitAsync` or an aborted transaction. The coordinator is not asked first, and a fetch names no group.
-The promotion could name the dismissed members' client IDs to the leaders, which would withhold their fetches until each has been heard.
+A seek can also follow a listener's own failure, a failed `commitAsync` or an aborted transaction, and the coordinator is not asked first. So each coordinator lists the client IDs and topics of the members
+that it has dismissed, until they join again or their sessions would have run out (`AwayMembers`). A leader refuses their fetches past the cut, with a retriable error (`OldPositions`).
+
+The list is not durable, and is lost if the coordinator moves. Of several Java members with one client ID, the first to join ends the wait for all.
+librdkafka's fetches are not held, since its clients share one ID by default, and a dead member would stop every reader of its topics.
 
 ## Test
 
-`cases/groups/before_the_next_heartbeat.py`. A plain Java member seeks as Spring does, and heartbeats every 40 s to widen the race. The new log is longer than its position, so it needs no reset.
+`cases/groups/before_the_next_heartbeat.py`. One Java member seeks as Spring does, and one without a commit. They heartbeat every 40 s to widen the race. The new log is longer than their positions, so they need no reset.
 The case also shows [an error in the same interval](committed-throws-after-dismissal.md), and its failure names each by itself.
-It is expected to fail, as a race, only for a third member that seeks without a commit.
+It is expected to fail, as a race, for a librdkafka member that seeks.
 
 ## Cost
 
 That `commitSync` waits for up to one heartbeat interval, and `commitAsync` fails as retriable meanwhile.
+A Java consumer that has the client ID and topic of a dead member, and does not join its group, waits at the cut for that member's session.

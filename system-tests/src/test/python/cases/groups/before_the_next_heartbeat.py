@@ -1,7 +1,14 @@
 """Three Java members are busy with a record that a failover loses, and go on before a heartbeat has told them of their
 dismissal. One commits, seeks back to its record when that fails, and must read the new log in order. Another asks for
 its committed offsets after a newcomer has formed its group again, and must get no fatal error.
-The third seeks back without a commit, which is an open bug. A long heartbeat interval widens the race."""
+The third seeks back without a commit. A librdkafka member is behind, has fetched past the cut, and checks its position
+meanwhile. They must read in order too. A long heartbeat interval widens the race.
+A fourth Java member pauses its assignment as it hears, and a librdkafka member seeks back. Those are open bugs."""
+
+import threading
+from contextlib import suppress
+
+from confluent_kafka import KafkaException, TopicPartition
 
 from lib import Java, main, named, need, pair, say, until, write
 from polling import Polling, stored
@@ -15,6 +22,8 @@ SETTINGS = (
     "group.consumer.assignment.interval.ms=0",
     "group.consumer.assignor.offload.enable=false",
 )
+# Longer than any librdkafka consumer waits for its check.
+CHECKED = 13
 
 
 def starting(prefix, member):
@@ -23,16 +32,29 @@ def starting(prefix, member):
 
 def check():
     with pair("--combined", *(word for setting in SETTINGS for word in ("--set", setting))) as p:
-        p.topics(t=1, other=1)
+        p.topics(t=1, other=1, queue=1)
         write(p.east, "t", named("old", 0, 5))
-        members = {group: Java(p, group, "Retrier", p.clients, group) for group in ("seeks", "asks", "retries")}
-        until(lambda: all(stored(p.west, group, "t") == 5 for group in members), "the commits on the standby", 180)
+        members = {
+            group: Java(p, group, "Retrier", p.clients, group) for group in ("seeks", "asks", "retries", "pauses")
+        }
+        settings = {"group.protocol": "consumer", "auto.offset.reset": "earliest"}
+        write(p.east, "queue", named("old", 0, 5))
+        behind = Polling(p.clients, "behind", lambda c: c.subscribe(["queue"]), "kept", **settings)
+        seeker = Polling(p.clients, "seeker", lambda c: c.subscribe(["t"]), "busy", **settings)
+        groups = [*members, "seeker"]
+        until(lambda: all(stored(p.west, group, "t") == 5 for group in groups), "the commits on the standby", 180)
+        until(lambda: stored(p.west, "behind", "queue") == 5, "librdkafka's commit on the standby", 120)
+        write(p.east, "queue", named("kept", 0, 20))
         p.settle()
         p.lag()
+        write(p.east, "queue", named("lost", 0, 20))
         write(p.east, "t", [*named("lost", 0, 5), "busy"])
-        until(lambda: all("busy" in each.lines for each in members.values()), "all are busy", 120)
+        until(lambda: all("busy" in each.lines for each in members.values()) and seeker.busy, "all are busy", 120)
         p.fail_over()
         say("failed over")
+        write(p.west, "queue", named("new", 0, 20))
+        resume = threading.Timer(CHECKED, lambda: setattr(behind, "busy", False))
+        resume.start()
 
         write(p.west, "t", named("new", 0, 20))
         settings = {"group.protocol": "consumer", "enable.partition.eof": True}
@@ -40,8 +62,12 @@ def check():
         until(lambda: newcomer.ended, "the group is formed again", 120)
         for each in members.values():
             each.tell("go")
+        # It may have lost the partition already.
+        with suppress(KafkaException):
+            seeker.consumer.seek(TopicPartition("t", 0, 10))
+        seeker.busy = False
         say("go")
-        seeks, asks, retries = members.values()
+        seeks, asks, retries, pauses = members.values()
         until(lambda: starting("new", seeks) and starting("new", retries), "the members that seek read on", 120)
         until(lambda: starting("new", asks) or starting("threw", asks), "the member that asks has its answer", 120)
         say(seeks.lines, asks.lines)
@@ -49,10 +75,19 @@ def check():
         first = starting("new", seeks)[0]
         wrong = [f"after its seek it read {first} first"] * (first != "new0")
         wrong += [f"committed() {line}" for line in starting("threw", asks)[:1]]
-        need(not wrong, "; ".join(wrong))
         first = starting("new", retries)[0]
-        need(first == "new0", f"after a seek without a commit it read {first} first")
+        wrong += [f"after a seek without a commit it read {first} first"] * (first != "new0")
+        until(lambda: "new0" in behind.seen, "librdkafka reads on", 120)
+        if "kept19" not in behind.seen[: behind.seen.index("new0")]:
+            wrong.append("librdkafka read new records before the surviving ones")
+        need(not wrong, "; ".join(wrong))
+        until(lambda: starting("paused", pauses), "the member that pauses has heard", 120)
+        until(lambda: "new0" in seeker.seen, "the librdkafka member that seeks reads on", 120)
+        first = next(value for value in seeker.seen if value.startswith("new"))
+        still = [line for line in starting("paused", pauses) if line != "paused"]
+        still += [f"after its seek librdkafka read {first} first"] * (first != "new0")
+        need(not still, "; ".join(still))
         return "all went on in order"
 
 
-main(check, known=r"^after a seek without a commit it read new[1-9]\d* first$", race=True)
+main(check, known="^(paused, and threw No current assignment|after its seek librdkafka)", race=True)

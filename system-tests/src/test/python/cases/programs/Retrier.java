@@ -14,7 +14,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
  * Prints and commits each record of t, with group.protocol=consumer. At the value "busy" it waits for a line on its input.
  * The group "asks" then goes back to its committed offsets, as an exactly-once loop does after an abort. After a refused
  * commit any goes back to that record, as Spring Kafka's default error handler does.
- * The group "retries" does that at once, as after a listener's failure.
+ * The group "retries" does that at once, as after a listener's failure. The group "pauses" pauses its assignment
+ * over and over, until that is empty.
  *
  * <p>Arguments: servers, group.
  */
@@ -50,6 +51,8 @@ public class Retrier {
                         consumer.committed(consumer.assignment()).forEach(consumer::seek);
                     } else if (record.value().equals("busy") && args[1].equals("retries")) {
                         consumer.seek(partition, record.offset());
+                    } else if (record.value().equals("busy") && args[1].equals("pauses")) {
+                        pauseUntilDismissed(consumer);
                     } else {
                         commitOrSeekBack(consumer, partition, record.offset());
                     }
@@ -59,6 +62,18 @@ public class Retrier {
                     System.out.println("threw " + e.getClass().getSimpleName());
                 }
             }
+        }
+    }
+
+    private static void pauseUntilDismissed(KafkaConsumer<?, ?> consumer) throws InterruptedException {
+        try {
+            for (var held = consumer.assignment(); !held.isEmpty(); held = consumer.assignment()) {
+                Thread.sleep(20);
+                consumer.pause(held);
+            }
+            System.out.println("paused");
+        } catch (IllegalStateException e) {
+            System.out.println("paused, and threw " + e.getMessage());
         }
     }
 

@@ -51,6 +51,8 @@ final class Components {
         all.add(new io.twinlog.agent.groups.Groups(broker));
         all.add(new io.twinlog.agent.groups.StaleDeletions(broker));
         all.add(new io.twinlog.agent.groups.LateStarts(broker));
+        all.add(new io.twinlog.agent.groups.AwayMembers(broker));
+        all.add(new io.twinlog.agent.groups.OldPositions(broker));
         all.add(new io.twinlog.agent.groups.ConnectLeaders(broker));
 
         // Topic sync, upgrades and status.

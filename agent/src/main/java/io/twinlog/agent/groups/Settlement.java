@@ -36,11 +36,13 @@ final class Settlement {
     private final Coordinator coordinator;
     private final ShadowReader reader;
     private final Cuts cuts;
+    private final AwayMembers away;
 
-    Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts) {
+    Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts, AwayMembers away) {
         this.coordinator = coordinator;
         this.reader = reader;
         this.cuts = cuts;
+        this.away = away;
     }
 
     /** Returns the groups that had read lost records. */
@@ -75,6 +77,11 @@ final class Settlement {
             cut.entrySet().stream()
                     .filter(group -> group.getValue().readLostRecords())
                     .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
+            cut.forEach((name, group) -> {
+                if (!group.keepsMembers()) {
+                    away.dismissed(name, group.kept().membership());
+                }
+            });
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             installMembers(whole ? cut : Map.of());
             if (cuts.keepsTransactions()) {
