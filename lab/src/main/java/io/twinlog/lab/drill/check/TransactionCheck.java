@@ -143,6 +143,6 @@ final class TransactionCheck implements Check {
     static String describeEnd(Ended end) {
         return "transaction " + Client.describe(end.transaction()) + " (" + end.records() + " records, begun "
                 + Clock.format(end.beganUs()) + ", " + end.outcome() + " for its producer " + Clock.format(end.doneUs())
-                + ")";
+                + (end.error().isEmpty() ? "" : ", by " + end.error()) + ")";
     }
 }

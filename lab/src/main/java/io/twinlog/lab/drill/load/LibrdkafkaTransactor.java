@@ -61,7 +61,8 @@ final class LibrdkafkaTransactor extends Worker {
             }
         }
         Outcome outcome = Outcome.valueOf(ending[1]);
-        stage.events.accept(new Ended(transaction, LEGS, outcome, beganUs, endingUs, Clock.nowUs()));
+        String error = String.join(" ", Arrays.copyOfRange(ending, 2, ending.length));
+        stage.events.accept(new Ended(transaction, LEGS, outcome, beganUs, endingUs, Clock.nowUs(), error));
         if (outcome == Outcome.UNKNOWN) {
             throw ending[2].equals("_FENCED")
                     ? new ProducerFencedException(ending[2])

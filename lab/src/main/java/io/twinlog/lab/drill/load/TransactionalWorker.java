@@ -69,6 +69,7 @@ abstract class TransactionalWorker extends Worker {
         long beganUs = Clock.nowUs();
         long endingUs = 0;
         Outcome outcome = Outcome.ABORTED;
+        String error = "";
         records = 0;
         try {
             producer.beginTransaction();
@@ -84,6 +85,7 @@ abstract class TransactionalWorker extends Worker {
                 retryTimeouts(producer::abortTransaction);
             }
         } catch (KafkaException e) {
+            error = e + (e.getCause() == null ? "" : ", caused by " + e.getCause());
             if (e instanceof TimeoutException && endingUs != 0) {
                 // The load has stopped, and the end of the transaction is still unanswered.
                 throw e;
@@ -93,7 +95,7 @@ abstract class TransactionalWorker extends Worker {
             retryTimeouts(producer::abortTransaction);
             outcome = outcome == Outcome.UNKNOWN ? Outcome.REFUSED : outcome;
         } finally {
-            stage.events.accept(new Ended(transaction, records, outcome, beganUs, endingUs, Clock.nowUs()));
+            stage.events.accept(new Ended(transaction, records, outcome, beganUs, endingUs, Clock.nowUs(), error));
         }
         return outcome == Outcome.COMMITTED;
     }

@@ -83,9 +83,14 @@ public sealed interface Event {
      * A transaction as its producer saw it end.
      *
      * @param endingUs when the producer first asked to commit or abort
+     * @param error what its client gave as the reason; empty if nothing failed
      */
-    record Ended(long transaction, int records, Outcome outcome, long beganUs, long endingUs, long doneUs)
-            implements Event {}
+    record Ended(long transaction, int records, Outcome outcome, long beganUs, long endingUs, long doneUs, String error)
+            implements Event {
+        public Ended(long transaction, int records, Outcome outcome, long beganUs, long endingUs, long doneUs) {
+            this(transaction, records, outcome, beganUs, endingUs, doneUs, "");
+        }
+    }
 
     /** A quarantine export gave a record of this transaction as committed. */
     record ExportedAsCommitted(long transaction) implements Event {}

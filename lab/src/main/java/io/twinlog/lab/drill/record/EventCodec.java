@@ -71,6 +71,7 @@ final class EventCodec {
             write(out, 'P', e.partition(), e.reader().code(), e.position(), e.logEnd());
         } else if (event instanceof Ended e) {
             write(out, 'T', e.transaction(), e.records(), e.outcome().ordinal(), e.beganUs(), e.endingUs(), e.doneUs());
+            writeText(out, e.error());
         } else if (event instanceof ExportedAsCommitted e) {
             write(out, 'X', e.transaction());
         } else if (event instanceof Refreshed e) {
@@ -140,7 +141,7 @@ final class EventCodec {
             }
             case 'T' -> {
                 long[] f = fields(in, 6);
-                yield new Ended(f[0], (int) f[1], Outcome.values()[(int) f[2]], f[3], f[4], f[5]);
+                yield new Ended(f[0], (int) f[1], Outcome.values()[(int) f[2]], f[3], f[4], f[5], in.readUTF());
             }
             case 'X' -> new ExportedAsCommitted(readVarlong(in));
             case 'M' -> {

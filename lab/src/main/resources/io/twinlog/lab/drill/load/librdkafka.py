@@ -28,6 +28,7 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Produ
 COMMIT_S = 0.5
 POLL_S = 0.2
 CALL_S = 10.0
+WHOLE_TRANSACTION = -1.0
 Settings = dict[str, Any]
 
 
@@ -67,30 +68,32 @@ def produce(settings: Settings) -> None:
     producer.flush()
 
 
-def insist(call: Callable[[float], object]) -> None:
+def insist(call: Callable[[float], object], seconds: float = CALL_S) -> None:
     """After a timeout the only safe move is the same call again."""
     while True:
         try:
-            call(CALL_S)
+            call(seconds)
             return
         except KafkaException as e:
             if not e.args[0].retriable():
                 raise
 
 
-def end(producer: Producer, consumer: Consumer) -> tuple[str, str]:
+def end(producer: Producer, consumer: Consumer) -> tuple[str, ...]:
     try:
         consumer.consume(10_000, 0)
         positions = [one for one in consumer.position(consumer.assignment()) if one.offset >= 0]
         if positions:
-            insist(partial(producer.send_offsets_to_transaction, positions, consumer.consumer_group_metadata()))
+            # This call cannot be resumed: at its timeout librdkafka itself gives the transaction up.
+            offsets = partial(producer.send_offsets_to_transaction, positions, consumer.consumer_group_metadata())
+            insist(offsets, WHOLE_TRANSACTION)
         insist(producer.commit_transaction)
-        return "COMMITTED", "none"
+        return ("COMMITTED",)
     except KafkaException as e:
         if not e.args[0].txn_requires_abort():
             raise
         insist(producer.abort_transaction)
-        return "REFUSED", e.args[0].name()
+        return "REFUSED", e.args[0].name(), *e.args[0].str().split()
 
 
 def transact(settings: Settings) -> None:

@@ -29,7 +29,7 @@ class RecorderTest {
     private static final Client CLIENT = new Client(Role.LIGHT_GROUP, 2_999);
     private static final long NOW_US = 1_800_000_000_000_000L;
     private static final List<Event> GENERAL = List.of(
-            new Ended(CLIENT.id(1), 3, Outcome.REFUSED, NOW_US, NOW_US + 1, NOW_US + 2),
+            new Ended(CLIENT.id(1), 3, Outcome.REFUSED, NOW_US, NOW_US + 1, NOW_US + 2, "_TIMED_OUT"),
             new Failed(CLIENT, "fenced", NOW_US),
             new Refreshed(CLIENT, NOW_US),
             new ExportedAsCommitted(CLIENT.id(1)));
