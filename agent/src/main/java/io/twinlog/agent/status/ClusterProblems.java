@@ -9,9 +9,11 @@ import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
 
 /** What a cluster's metadata alone shows to be wrong with a link. */
 final class ClusterProblems {
@@ -21,6 +23,7 @@ final class ClusterProblems {
         List<String> leaderless = new ArrayList<>();
         List<String> alone = new ArrayList<>();
         List<String> unwritable = new ArrayList<>();
+        List<String> unwritableOwn = new ArrayList<>();
         List<String> worn = new ArrayList<>();
         int wornFrom = EpochBands.firstEpoch(link.state().localBand()) + EpochBands.WIDTH / 2;
         for (TopicImage topic : view.topics(link)) {
@@ -30,8 +33,7 @@ final class ClusterProblems {
                 }
                 if (!partition.hasLeader()) {
                     leaderless.add(topic.name() + "-" + index);
-                } else if (partition.isr.length < partition.replicas.length
-                        && partition.isr.length < minInSync(view, topic, defaultMinInSync)) {
+                } else if (takesNoWrites(partition, () -> minInSync(view, topic, defaultMinInSync))) {
                     unwritable.add(topic.name() + "-" + index);
                 } else if (partition.isr.length == 1 && partition.replicas.length > 1) {
                     alone.add(topic.name() + "-" + index);
@@ -43,6 +45,9 @@ final class ClusterProblems {
                 topic.partitions().forEach((index, partition) -> {
                     if (!partition.hasLeader()) {
                         leaderless.add(topic.name() + "-" + index);
+                    } else if (view.linkOfShadow(topic.name()) == null
+                            && takesNoWrites(partition, () -> minInSync(view, topic, defaultMinInSync))) {
+                        unwritableOwn.add(topic.name() + "-" + index);
                     }
                 });
             }
@@ -72,6 +77,14 @@ final class ClusterProblems {
                             + " in sync than min.insync.replicas, so they would take no writes after a flip.",
                     "Start the standby's other brokers, or let them catch up."));
         }
+        if (standby && !unwritableOwn.isEmpty()) {
+            problems.add(new Problem(
+                    "internal-replicas",
+                    true,
+                    "The standby has fewer replicas of " + Names.some(unwritableOwn)
+                            + " in sync than min.insync.replicas, so a failover could not store what it cuts and settles.",
+                    "Start the standby's other brokers, or let them catch up."));
+        }
         if (standby && !alone.isEmpty()) {
             problems.add(new Problem(
                     "one-replica",
@@ -81,6 +94,10 @@ final class ClusterProblems {
                     "Start the standby's other brokers, or let them catch up."));
         }
         return problems;
+    }
+
+    private static boolean takesNoWrites(PartitionRegistration partition, IntSupplier minInSync) {
+        return partition.isr.length < partition.replicas.length && partition.isr.length < minInSync.getAsInt();
     }
 
     private static int minInSync(LinkView view, TopicImage topic, int otherwise) {
