@@ -1,6 +1,7 @@
 package io.twinlog.agent.records;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,13 +30,23 @@ final class HeldFiles {
     private static final Pattern NAME = Pattern.compile("twinlog-held\\.([0-9a-f-]{36})\\.[0-9]{20}");
 
     private final List<Path> disks;
+    private final Lister lister;
+
+    interface Lister {
+        Stream<Path> list(Path disk) throws IOException;
+    }
 
     record Part(Path file, int bytes) {}
 
     record Contents(List<Part> parts, long records) {}
 
     HeldFiles(List<Path> disks) {
+        this(disks, Files::list);
+    }
+
+    HeldFiles(List<Path> disks, Lister lister) {
         this.disks = disks;
+        this.lister = lister;
     }
 
     /**
@@ -71,11 +83,20 @@ final class HeldFiles {
         }
     }
 
-    /** Empty unless the files reach the end in that epoch. A crash or an early truncation may have left them short. */
+    /**
+     * Empty unless the files reach the end in that epoch. A crash or an early truncation may have left them short.
+     *
+     * @throws IOException also if they may be on a disk that cannot be listed
+     */
     Optional<Contents> read(UUID key, long end, int lastEpoch) throws IOException {
+        List<Path> unlisted = new ArrayList<>();
+        List<Path> files = files(key, unlisted::add);
+        if (files.isEmpty() && !unlisted.isEmpty()) {
+            throw new IOException("cannot list " + unlisted);
+        }
         List<Part> parts = new ArrayList<>();
         long records = 0;
-        for (Path file : files(key)) {
+        for (Path file : files) {
             try (FileRecords held = FileRecords.open(file.toFile(), false)) {
                 int bytes = 0;
                 for (RecordBatch batch : held.batches()) {
@@ -100,29 +121,32 @@ final class HeldFiles {
     }
 
     void delete(UUID key) throws IOException {
-        for (Path file : files(key)) {
+        for (Path file : files(key, unlisted -> {})) {
             Files.deleteIfExists(file);
         }
     }
 
-    Set<UUID> keys() throws IOException {
+    Set<UUID> keys() {
         Set<UUID> keys = new HashSet<>();
-        all().forEach(file -> keyOf(file).ifPresent(keys::add));
+        all(unlisted -> {}).forEach(file -> keyOf(file).ifPresent(keys::add));
         return keys;
     }
 
-    private List<Path> files(UUID key) throws IOException {
-        return all().stream()
+    private List<Path> files(UUID key, Consumer<Path> unlisted) {
+        return all(unlisted).stream()
                 .filter(file -> keyOf(file).equals(Optional.of(key)))
                 .sorted()
                 .toList();
     }
 
-    private List<Path> all() throws IOException {
+    /** A failed disk must not hide the others. One range's files are all on one disk. */
+    private List<Path> all(Consumer<Path> unlisted) {
         List<Path> all = new ArrayList<>();
         for (Path disk : disks.stream().filter(Files::isDirectory).toList()) {
-            try (Stream<Path> files = Files.list(disk)) {
-                files.filter(file -> keyOf(file).isPresent()).forEach(all::add);
+            try (Stream<Path> files = lister.list(disk)) {
+                all.addAll(files.filter(file -> keyOf(file).isPresent()).toList());
+            } catch (IOException | UncheckedIOException e) {
+                unlisted.accept(disk);
             }
         }
         return all;

@@ -37,6 +37,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +73,7 @@ final class HeldRanges {
     private final Map<UUID, Long> madeNanos = new ConcurrentHashMap<>();
     private final Set<UUID> queued = ConcurrentHashMap.newKeySet();
     private final Set<UUID> lacking = ConcurrentHashMap.newKeySet();
+    private final Set<UUID> unreadable = ConcurrentHashMap.newKeySet();
     private boolean listed;
 
     /**
@@ -93,6 +95,12 @@ final class HeldRanges {
                     holders.stream().filter(each -> each != holder).toList();
             return new Held(id, key, link, generation, topicId, range, lastEpoch, others);
         }
+
+        Held askingLast(int holder) {
+            List<Integer> order = new ArrayList<>(without(holder).holders());
+            order.add(holder);
+            return new Held(id, key, link, generation, topicId, range, lastEpoch, order);
+        }
     }
 
     record HoldRange(Held held) implements Call<Done> {}
@@ -100,7 +108,8 @@ final class HeldRanges {
     /** Starts the work, and answers with those that this broker has found it does not have whole. */
     record StoreHeld(List<Held> held) implements Call<Lacking> {}
 
-    record Lacking(Set<UUID> keys) {}
+    /** @param unreadable those that it may have on a failed disk; null from release 0.3.0 */
+    record Lacking(Set<UUID> keys, @Nullable Set<UUID> unreadable) {}
 
     HeldRanges(Broker broker, Journal index, Predicate<String> isStored, BiConsumer<Held, HeldFiles.Contents> store) {
         this.broker = broker;
@@ -254,6 +263,7 @@ final class HeldRanges {
         files.delete(key);
         madeNanos.remove(key);
         lacking.remove(key);
+        unreadable.remove(key);
     }
 
     /** One that is only down is waited for, if no other is left. */
@@ -270,22 +280,37 @@ final class HeldRanges {
     }
 
     private void order(int holder, List<Held> held) {
-        Set<UUID> keys = Futures.await(broker.network()
-                        .call(new Address.Broker(holder), new StoreHeld(held), EVERY)
-                        .exceptionally(silent -> new Lacking(Set.of())))
-                .keys();
-        held.stream()
-                .filter(each -> keys.contains(each.key()))
-                .forEach(each -> index.put(PREFIX + each.id(), each.without(holder)));
+        Lacking answer = Futures.await(broker.network()
+                .call(new Address.Broker(holder), new StoreHeld(held), EVERY)
+                .exceptionally(silent -> new Lacking(Set.of(), null)));
+        for (Held each : held) {
+            Held next = after(each, holder, answer);
+            if (!next.equals(each)) {
+                index.put(PREFIX + each.id(), next);
+            }
+        }
+    }
+
+    /** A failed disk may come back, so its broker stays a holder. */
+    static Held after(Held held, int holder, Lacking answer) {
+        if (answer.keys().contains(held.key())) {
+            return held.without(holder);
+        }
+        return answer.unreadable() != null && answer.unreadable().contains(held.key()) ? held.askingLast(holder) : held;
     }
 
     private Lacking begin(List<Held> wanted) {
+        Set<UUID> failed =
+                wanted.stream().map(Held::key).filter(unreadable::remove).collect(Collectors.toSet());
         for (Held held : wanted) {
-            if (!lacking.contains(held.key()) && queued.add(held.key())) {
+            if (!lacking.contains(held.key()) && !failed.contains(held.key()) && queued.add(held.key())) {
                 storing.execute(() -> {
                     try {
                         store(held);
-                    } catch (IOException | NoAnswer e) {
+                    } catch (IOException | UncheckedIOException e) {
+                        unreadable.add(held.key());
+                        LOG.warn("Could not read the held range {}: {}", held.id(), e.toString());
+                    } catch (NoAnswer e) {
                         LOG.info("Could not store {} yet: {}", held.id(), e.toString());
                     } finally {
                         queued.remove(held.key());
@@ -294,7 +319,7 @@ final class HeldRanges {
             }
         }
         return new Lacking(
-                wanted.stream().map(Held::key).filter(lacking::contains).collect(Collectors.toSet()));
+                wanted.stream().map(Held::key).filter(lacking::contains).collect(Collectors.toSet()), failed);
     }
 
     private void store(Held held) throws IOException {
