@@ -19,7 +19,7 @@ that wrote there, whichever of its markers are left, and looks for retries from 
 
 ## Test
 
-`cases/replay/old_writers_logs.py` and `LostTransactionsTest`. The deleted topics and the search for retries were changed by reading, and have no test of their own.
+`cases/replay/old_writers_logs.py` and `LostTransactionsTest`.
 
 ## Cost
 

@@ -20,11 +20,11 @@ A topic that is only compacted does not count, since a later value stands in for
 
 The first attempt left out every producer. One topic with a short retention would then have stopped all replays of librdkafka's transactions.
 
-For both versions the list comes from the last 200,000 records of the coordinator's log. It can lack a partition that the producer has not written since, or since that log was compacted.
+A list that [does not reach back far enough](short-list-of-partitions.md) counts as empty.
 
 ## Test
 
-`cases/replay/old_writers_logs.py`. The exception for compacted topics has none.
+`cases/replay/old_writers_logs.py`. `WriterLogsTest` has the exception for compacted topics, since a writer waits an hour before it compacts what has not crossed.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # After a late rejoin no version 2 transaction could be replayed
 
 IDs: hist2-5
-State: fixed; open for the names
+State: fixed
 Found by: a model testing `lost` and replay
 
 ## How it showed
@@ -15,12 +15,14 @@ Kafka expires transactional IDs without a lease, before the rejoin notes them.
 ## Fix
 
 The list only tells what a power failure or a deletion took. If the rejoin noted neither, the replay does without it.
-`lost` still shows such a producer by its number, and `--transactional-id` does not know it; `--producer-id` does.
+
+The rejoin reads expired IDs from the coordinator's log, with their names and last outcomes. Once compaction has taken those too, nothing on that cluster has the name. `lost` then shows the number and is
+incomplete if the producer has records without a marker, and a replay by name says that it may have left this one out.
 
 ## Test
 
-`system-tests/by-hand/late_rejoin.py`. The suite does not run it, since it needs a sandbox of its own.
+`cases/replay/forgotten_producers.py`.
 
 ## Cost
 
-None.
+A coordinator's note has up to 1,000 more producers.

@@ -15,7 +15,7 @@ A transaction's debit crossed, was deleted on the writer behind a cut line, and 
 ## Fix
 
 The failover's report has where each open transaction began. If one of them committed and its saved part begins later, `lost` is incomplete and the replay leaves its producer out.
-With `--skip-peer` the replay may not have that report.
+[Without that report](skip-peer-hides-a-tear.md) it is left out too.
 
 ## Test
 

@@ -93,6 +93,8 @@ class StoredFormatsTest {
             "quarantine-index", "core.call.Quarantined$Saved",
             "quarantine-piece", "core.call.Quarantined$Piece",
             "producers", "core.call.Quarantined$Producers",
+            "held", "agent.records.HeldRanges$Held",
+            "purged", "core.call.Quarantined$Purged",
             "deleted", "core.call.DeletedTopics$Kept",
             "reads", "core.call.Quarantined$Reads");
 

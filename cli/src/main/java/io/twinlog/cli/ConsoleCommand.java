@@ -28,7 +28,7 @@ final class ConsoleCommand extends ClusterCommand {
     @Override
     protected void run(Remote cluster) throws InterruptedException {
         LinkSpec link = cluster.ask(new DescribeLink(options.link())).link().spec();
-        try (Remote peer = peerOptions.connect(link, options);
+        try (Remote peer = peerOptions.connect(cluster, link, options);
                 Watch watch = new Watch(link, cluster, peer);
                 ConsoleServer server = new ConsoleServer(listen, watch::picture)) {
             output.result(Map.of("url", server.url()), () -> "The console is at " + server.url());

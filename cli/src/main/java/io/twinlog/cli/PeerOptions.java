@@ -1,7 +1,12 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.LinkSpec;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,7 +26,21 @@ public final class PeerOptions {
     @Nullable
     Path commandConfig;
 
-    public Remote connect(LinkSpec link, ClusterOptions local) {
-        return local.connect(bootstrap == null ? link.peerBootstrap() : bootstrap.list(), commandConfig);
+    /** @param cluster the one that holds the link */
+    public Remote connect(Remote cluster, LinkSpec link, ClusterOptions local) {
+        return local.connect(bootstrap == null ? addresses(cluster, link) : bootstrap.list(), commandConfig);
+    }
+
+    /** The brokers at a link's own addresses may be down, or long gone. */
+    private static List<String> addresses(Remote cluster, LinkSpec link) {
+        try {
+            List<String> learned =
+                    cluster.ask(new Operator.LocatePeer(link.name())).brokers();
+            return Stream.concat(link.peerBootstrap().stream(), learned.stream())
+                    .distinct()
+                    .toList();
+        } catch (NoAnswer | Refusal ofAnOlderRelease) {
+            return link.peerBootstrap();
+        }
     }
 }

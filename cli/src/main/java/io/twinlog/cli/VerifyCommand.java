@@ -66,7 +66,7 @@ final class VerifyCommand extends ClusterCommand {
         NameFilter chosen = new NameFilter(topics, List.of());
         Operator.LinkInfo info = cluster.ask(new DescribeLink(options.link()));
         LinkSpec link = info.link().spec();
-        try (Remote peer = peerOptions.connect(link, options)) {
+        try (Remote peer = peerOptions.connect(cluster, link, options)) {
             Verdict verdict = new Verifier(cluster, peer, link.peerClusterId(), output::progress)
                     .verify(
                             new Verifier.Scope(

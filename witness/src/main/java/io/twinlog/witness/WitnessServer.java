@@ -7,6 +7,7 @@ import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.lease.Pulse;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.store.Packet;
 import java.net.InetSocketAddress;
@@ -119,6 +120,9 @@ public final class WitnessServer implements AutoCloseable {
             }
             if (TellWitness.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(ledger.tell(Packet.read(envelope.body(), TellWitness.class)));
+            }
+            if (Pulse.class.getSimpleName().equals(envelope.type())) {
+                return Reply.of(ledger.pulse(Packet.read(envelope.body(), Pulse.class)));
             }
             if (ProtocolVersion.AskVersion.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(new ProtocolVersion(

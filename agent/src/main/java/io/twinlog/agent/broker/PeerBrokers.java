@@ -1,11 +1,13 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.agent.call.Access;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.store.Json;
@@ -43,6 +45,14 @@ final class PeerBrokers {
     PeerBrokers(Broker broker, Connections connections) {
         this.broker = broker;
         this.connections = connections;
+        broker.calls()
+                .serve(
+                        Operator.LocatePeer.class,
+                        Access.READ,
+                        (call, caller) -> new Operator.PeerAddresses(broker.links().stream()
+                                .filter(link -> link.name().equals(call.link()))
+                                .flatMap(this::advertised)
+                                .toList()));
     }
 
     /** Only a pinned cluster is trusted to name its brokers: a following listener names the other cluster's too. */

@@ -22,10 +22,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.coordinator.transaction.TransactionMetadata;
-import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
@@ -91,6 +90,7 @@ public final class ProducerNotes {
         if (!applies(link) && !leavesDeposed(link)) {
             return;
         }
+        reboots.pulses.awaitCompared(link);
         reboots.tend();
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());
         coordinators().forEach((index, partition) -> {
@@ -170,24 +170,11 @@ public final class ProducerNotes {
         UnifiedLog log = broker.server()
                 .replicaManager()
                 .localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));
-        var commits = LastCommits.of(log, link.spec());
-        return cache.get().metadataPerTransactionalId().values().stream()
-                .map(entry -> entry.inLock(() -> producer(entry, commits.getOrDefault(entry.producerId(), Map.of()))))
+        LastCommits commits = LastCommits.of(log, link.spec()::coversTopic);
+        List<Producer> current = cache.get().metadataPerTransactionalId().values().stream()
+                .map(entry -> entry.inLock(() -> commits.producer(entry)))
                 .toList();
-    }
-
-    /** A deposed cluster completes a commit without writing its markers, so both states count. */
-    private static Producer producer(TransactionMetadata entry, Map<String, Integer> lastCommits) {
-        boolean committed =
-                entry.state() == TransactionState.PREPARE_COMMIT || entry.state() == TransactionState.COMPLETE_COMMIT;
-        boolean numbered = entry.clientTransactionVersion().supportsEpochBump();
-        return new Producer(
-                entry.transactionalId(),
-                entry.producerId(),
-                entry.prevProducerId(),
-                entry.producerEpoch(),
-                committed && numbered ? entry.producerEpoch() - 1 : -1,
-                committed && !numbered,
-                lastCommits);
+        Set<Long> ids = current.stream().map(Producer::id).collect(Collectors.toSet());
+        return Stream.concat(commits.former(ids).stream(), current.stream()).toList();
     }
 }

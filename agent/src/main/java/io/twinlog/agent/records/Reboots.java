@@ -45,6 +45,7 @@ final class Reboots {
     private final Broker broker;
     private final Journal journal;
     private final List<Path> disks;
+    final Pulses pulses;
     private final Map<UUID, Long> stamps = new HashMap<>();
 
     private final Set<UUID> copies = new HashSet<>();
@@ -63,11 +64,13 @@ final class Reboots {
         this.broker = broker;
         this.journal = journal;
         disks = broker.server().config().logDirs().stream().map(Path::of).toList();
+        pulses = new Pulses(broker, disks, this::suspect);
     }
 
     /** Before Kafka loads the logs, which removes its sign of a clean stop. */
     synchronized void start() {
         String boot = bootId();
+        pulses.start(disks.stream().noneMatch(disk -> Files.exists(disk.resolve(BOOT))));
         for (Path disk : disks) {
             try {
                 if (Files.exists(disk.resolve(UNSYNCED))) {
@@ -116,6 +119,15 @@ final class Reboots {
         broker.links().stream()
                 .filter(link -> !link.phase().writerSide())
                 .forEach(link -> copies.add(link.spec().id()));
+    }
+
+    /** Its disks are a backup, which lacks the end of its logs too. */
+    private synchronized void suspect(Link link) {
+        if (holdsOnlyCopy(link)) {
+            LOG.warn("This broker's disks are older than its last word to the witness of link {}", link.name());
+            stamps.put(link.spec().id(), Restores.stamp(broker.view(), link));
+            store();
+        }
     }
 
     /** Blocks. */
@@ -172,7 +184,8 @@ final class Reboots {
                 link.name(),
                 link.generation(),
                 "unsynced",
-                "Broker " + broker.brokerId() + " went down with its machine, so it may have lost the end of its logs.",
+                "Broker " + broker.brokerId()
+                        + " went down with its machine or came back from a backup, so it may have lost the end of its logs.",
                 partitions,
                 null);
         journal.put(RecordKeeper.key(event), event);
@@ -185,7 +198,7 @@ final class Reboots {
     }
 
     /** Kafka finds a failed disk by itself. */
-    private static void write(Path file, String text) {
+    static void write(Path file, String text) {
         try {
             if (text.isEmpty()) {
                 Files.deleteIfExists(file);

@@ -66,6 +66,7 @@ public final class RecordKeeper implements Component, History {
     public void start() {
         reboots.start();
         broker.threads().repeat("reboots", Reboots.EVERY, reboots::tend);
+        broker.threads().repeat("pulses", Reboots.EVERY, reboots.pulses::tend);
         broker.threads().repeat("rebooted-copies", Duration.ofMillis(250), reboots::tell);
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);

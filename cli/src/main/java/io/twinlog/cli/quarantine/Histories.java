@@ -50,6 +50,11 @@ final class Histories {
                         .toList();
     }
 
+    /** Whether {@link #beheaded} has nothing to go by. */
+    boolean lacksFailoverOf(Saved saved) {
+        return failover(saved).isEmpty();
+    }
+
     /** A time by which its producers had sent all of it. */
     long sentByMs(Saved saved) {
         return Math.min(saved.timeMs(), failover(saved).map(Event::timeMs).orElse(Long.MAX_VALUE));

@@ -25,7 +25,6 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -195,12 +194,31 @@ final class Holdings {
     synchronized Quarantined.@Nullable Producer producer(String name, int generation, long id) {
         if (producers.isEmpty()) {
             notes().producers()
-                    .forEach(note -> note.producers()
-                            .forEach(one -> LongStream.of(one.previousId(), one.id())
-                                    .forEach(either ->
-                                            producers.put(List.of(note.link(), note.generation(), either), one))));
+                    .forEach(note -> note.producers().forEach(one -> {
+                        producers.put(List.of(note.link(), note.generation(), one.id()), one);
+                        producers.putIfAbsent(List.of(note.link(), note.generation(), one.previousId()), one);
+                    }));
         }
         return producers.get(List.<Object>of(name, generation, id));
+    }
+
+    /** By producer ID, how many later ones its transactional ID had when a rejoin noted them. */
+    Map<Long, Integer> successors(String name, int generation) {
+        Map<Long, Integer> successors = new HashMap<>();
+        notedProducers(name, generation).forEach(note -> {
+            Map<String, Integer> later = new HashMap<>();
+            for (int i = note.producers().size() - 1; i >= 0; i--) {
+                Quarantined.Producer one = note.producers().get(i);
+                successors.put(one.id(), later.merge(one.transactionalId(), 1, Integer::sum) - 1);
+            }
+        });
+        return successors;
+    }
+
+    /** Whether this old writer's coordinators no longer knew how a producer's last transaction had ended. */
+    boolean forgot(String name, int generation, long id) {
+        Quarantined.Producer known = producer(name, generation, id);
+        return known == null ? notedProducers(name, generation).findAny().isPresent() : known.id() != id;
     }
 
     private synchronized Pieces pieces() {

@@ -107,9 +107,11 @@ final class LossTally {
     }
 
     private boolean mayHaveCommitted(long producer) {
-        return failover.holders().stream()
-                .map(holder -> holder.producer(failover.link(), failover.generation(), producer))
-                .anyMatch(known -> known != null && known.committedUnnumbered());
+        return failover.holders().stream().anyMatch(holder -> {
+            Quarantined.Producer known = holder.producer(failover.link(), failover.generation(), producer);
+            return (known != null && known.committedUnnumbered())
+                    || holder.forgot(failover.link(), failover.generation(), producer);
+        });
     }
 
     LossReport report() {

@@ -48,7 +48,7 @@ public final class LostCommand extends ClusterCommand {
     @Override
     protected void run(Remote cluster) {
         Link link = cluster.ask(new Operator.DescribeLink(options.link())).link();
-        try (Remote peer = peerOptions.connect(link.spec(), options)) {
+        try (Remote peer = peerOptions.connect(cluster, link.spec(), options)) {
             Failover failover = Failover.find(link, cluster, peer, generation);
             if (failover == null) {
                 String none =

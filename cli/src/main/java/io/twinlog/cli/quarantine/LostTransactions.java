@@ -20,11 +20,23 @@ import org.jspecify.annotations.Nullable;
 /** Puts the parts of transactions together across ranges, and tells which are not whole. */
 final class LostTransactions {
     private final Map<Key, Unit> units = new LinkedHashMap<>();
-    private final Set<Long> expired = new HashSet<>();
+
+    /** The partitions in which a deletion took a producer's first records. */
+    private final Map<Sender, Set<String>> expired = new HashMap<>();
+
+    /** By topic-partition, the epoch of the first marker that is left there. */
+    private final Map<Sender, Map<String, Integer>> firstMarkers = new HashMap<>();
+
     private final Map<Saved, Map<Long, Long>> committedFrom = new IdentityHashMap<>();
 
-    /** By producer ID and then topic-partition, the epoch of its last marker there. */
-    private final Map<Long, Map<String, Integer>> lastMarkers = new HashMap<>();
+    private final Map<Saved, List<Long>> mayLackTheirStart = new IdentityHashMap<>();
+    private final Set<Sender> unproven = new HashSet<>();
+
+    /** By topic-partition, the epoch of the last marker there. */
+    private final Map<Sender, Map<String, Integer>> lastMarkers = new HashMap<>();
+
+    /** By topic-partition, the offsets of the markers there. */
+    private final Map<Sender, Map<String, Set<Long>>> markers = new HashMap<>();
 
     private CompressionType codec = CompressionType.NONE;
     private int largestCompressed;
@@ -46,6 +58,17 @@ final class LostTransactions {
 
         Key with(String other) {
             return new Key(link, generation, producerId, producerEpoch, other);
+        }
+
+        private Sender sender() {
+            return new Sender(link, generation, producerId);
+        }
+    }
+
+    /** A producer in one loss. What it wrote in another proves nothing about this one's logs. */
+    private record Sender(String link, int generation, long producerId) {
+        static Sender of(Saved saved, long producerId) {
+            return new Sender(saved.link(), saved.generation(), producerId);
         }
     }
 
@@ -69,9 +92,11 @@ final class LostTransactions {
     void read(RangeReader range) {
         Saved saved = range.saved();
         if (saved.transactions() != null) {
-            expired.addAll(saved.transactions().expired());
+            saved.transactions().expired().forEach(producer -> noteExpired(saved, producer));
         }
         committedFrom.put(saved, range.committedFrom());
+        mayLackTheirStart.put(saved, range.mayLackTheirStart());
+        Set<Long> marked = new HashSet<>();
         range.forEachBatch(batch -> {
             largestBatch = Math.max(largestBatch, batch.sizeInBytes());
             if (batch.compressionType() != CompressionType.NONE && batch.sizeInBytes() > largestCompressed) {
@@ -80,7 +105,15 @@ final class LostTransactions {
             }
             RangeReader.End end = range.endOf(batch);
             if (batch.isControlBatch()) {
+                if (marked.add(batch.producerId()) && saved.transactions() != null) {
+                    firstMarkers
+                            .computeIfAbsent(Sender.of(saved, batch.producerId()), first -> new HashMap<>())
+                            .merge(RangeReplay.target(saved).toString(), (int) batch.producerEpoch(), Math::max);
+                }
                 noteMarker(saved, batch.producerId(), batch.producerEpoch());
+                markers.computeIfAbsent(Sender.of(saved, batch.producerId()), first -> new HashMap<>())
+                        .computeIfAbsent(RangeReplay.target(saved).toString(), first -> new HashSet<>())
+                        .add(batch.baseOffset());
             }
             if (end == null) {
                 return;
@@ -100,15 +133,39 @@ final class LostTransactions {
         });
     }
 
-    /** Once the ranges are read, and the other cluster's history. */
-    void compareWith(Histories histories) {
-        committedFrom.forEach((saved, starts) -> expired.addAll(histories.beheaded(saved, starts)));
+    /**
+     * Once the ranges are read, and the other cluster's history.
+     *
+     * @param nothingDeleted the operator's word, which stands in for a failover's report
+     */
+    void compareWith(Histories histories, boolean nothingDeleted) {
+        committedFrom.forEach(
+                (saved, starts) -> histories.beheaded(saved, starts).forEach(producer -> noteExpired(saved, producer)));
+        mayLackTheirStart.forEach((saved, producers) -> {
+            if (!producers.isEmpty() && !nothingDeleted && histories.lacksFailoverOf(saved)) {
+                producers.forEach(producer -> unproven.add(Sender.of(saved, producer)));
+            }
+        });
     }
 
+    private void noteExpired(Saved saved, long producer) {
+        expired.computeIfAbsent(Sender.of(saved, producer), first -> new HashSet<>())
+                .add(RangeReplay.target(saved).toString());
+    }
+
+    /** A deletion takes only the start of a log, so a transaction that began after a marker which is left has lost nothing there. */
+    private boolean followsDeletion(Unit unit, String partition) {
+        Integer first = firstMarkers.getOrDefault(unit.key.sender(), Map.of()).get(partition);
+        return unit.ownEpoch && first != null && first <= unit.key.producerEpoch();
+    }
+
+    /** What a standby dropped later in the same generation is of the new writer's logs. */
     private void noteMarker(Saved saved, long producer, int epoch) {
-        lastMarkers
-                .computeIfAbsent(producer, first -> new HashMap<>())
-                .merge(RangeReplay.target(saved).toString(), epoch, Math::max);
+        if (saved.transactions() != null) {
+            lastMarkers
+                    .computeIfAbsent(Sender.of(saved, producer), first -> new HashMap<>())
+                    .merge(RangeReplay.target(saved).toString(), epoch, Math::max);
+        }
     }
 
     /** A record may fit its topic only as compressed as it came. */
@@ -120,7 +177,20 @@ final class LostTransactions {
         return largestBatch;
     }
 
-    /** Each producer's in the order in which it wrote them. */
+    /** Each transactional ID's in the order in which it wrote them. One that has run out of epochs starts anew at 0. */
+    List<Unit> inOrder(Set<String> outcomes, Holdings holder) {
+        Map<List<Object>, Map<Long, Integer>> successors = new HashMap<>();
+        return with(outcomes).stream()
+                .sorted(Comparator.<Unit>comparingInt(unit -> unit.key.generation())
+                        .thenComparingInt(unit -> -successors
+                                .computeIfAbsent(
+                                        List.of(unit.key.link(), unit.key.generation()),
+                                        loss -> holder.successors(unit.key.link(), unit.key.generation()))
+                                .getOrDefault(unit.key.producerId(), Integer.MAX_VALUE)))
+                .toList();
+    }
+
+    /** Each producer ID's in the order in which it wrote them. */
     List<Unit> with(Set<String> outcomes) {
         return units.values().stream()
                 .filter(unit -> outcomes.contains(unit.key.outcome()) && !unit.records.isEmpty())
@@ -147,8 +217,13 @@ final class LostTransactions {
                         && gone.producers().contains(producer))) {
             return Optional.of("a range with records of its producer was purged");
         }
-        if (expired.contains(producer)) {
+        if (!expired.getOrDefault(unit.key.sender(), Set.of()).stream()
+                .allMatch(partition -> followsDeletion(unit, partition))) {
             return Optional.of("retention or a deletion had removed records of its producer before they were saved");
+        }
+        if (unproven.contains(unit.key.sender())) {
+            return Optional.of("only the failover's report, on the other cluster, shows whether the old writer had"
+                    + " deleted its start; --nothing-deleted is your word that it had not");
         }
         boolean hasAllMarkers = holder.hasAllMarkers(unit.key.link(), unit.key.generation());
         Quarantined.Producer known = holder.producer(unit.key.link(), unit.key.generation(), producer);
@@ -187,7 +262,8 @@ final class LostTransactions {
         Map<String, Integer> written =
                 known == null || known.id() != unit.key.producerId() ? Map.of() : known.lastCommits();
         if (!unit.ownEpoch) {
-            boolean listed = !written.isEmpty() && written.size() < Quarantined.Producer.MOST_PARTITIONS;
+            boolean listed =
+                    !written.isEmpty() && written.size() < Quarantined.Producer.MOST_PARTITIONS && lists(known, unit);
             return deletedFrom.stream()
                     .filter(partition -> !listed || written.containsKey(partition))
                     .findFirst()
@@ -196,15 +272,37 @@ final class LostTransactions {
         if (known == null || (known.id() == unit.key.producerId() && known.epoch() <= epoch)) {
             return Optional.of("the old writer's coordinator had lost the list of its partitions");
         }
-        Map<String, Integer> seen = lastMarkers.getOrDefault(unit.key.producerId(), Map.of());
+        if ((logsLostTails || !deletedFrom.isEmpty()) && !lists(known, unit)) {
+            return Optional.of("some of the old writer's records are gone, and its coordinator's list of partitions"
+                    + " does not reach back to this transaction");
+        }
+        Map<String, Integer> seen = lastMarkers.getOrDefault(unit.key.sender(), Map.of());
         return written.entrySet().stream()
                 .filter(due -> due.getValue() > epoch
-                        && (seen.getOrDefault(due.getKey(), -1) <= epoch || deletedFrom.contains(due.getKey())))
+                        && (seen.getOrDefault(due.getKey(), -1) <= epoch
+                                || (deletedFrom.contains(due.getKey()) && !followsDeletion(unit, due.getKey()))))
                 .map(Map.Entry::getKey)
                 .map(partition -> logsLostTails && !deletedFrom.contains(partition)
                         ? "the old writer had lost the end of " + partition + ", to which its producer wrote"
                         : "the quarantine lacks some of what its producer wrote to " + partition
                                 + ", as after a deletion")
                 .findFirst();
+    }
+
+    /** Whether a producer's list has all the partitions of a transaction. Its last commit may lack a marker. */
+    private boolean lists(Quarantined.@Nullable Producer known, Unit unit) {
+        if (known == null || known.id() != unit.key.producerId()) {
+            return false;
+        }
+        Quarantined.Partial partial = known.partial();
+        if (partial == null || partial.fromEpoch() <= unit.key.producerEpoch()) {
+            return true;
+        }
+        Map<String, Set<Long>> ended = markers.getOrDefault(unit.key.sender(), Map.of());
+        return !unit.ownEpoch
+                && unit.ranges.stream()
+                        .map(saved -> RangeReplay.target(saved).toString())
+                        .allMatch(partition -> partial.commits().getOrDefault(partition, 0)
+                                > ended.getOrDefault(partition, Set.of()).size());
     }
 }

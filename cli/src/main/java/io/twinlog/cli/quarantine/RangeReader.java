@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +35,7 @@ final class RangeReader {
     private final Map<Long, String> names;
     private final Map<Long, Integer> lastCommitted;
     private final Map<Long, Long> firstOffsets = new HashMap<>();
+    private final Set<Long> fromFirstSequence = new HashSet<>();
     private @Nullable Map<Long, NavigableMap<Long, End>> markers;
 
     /**
@@ -146,13 +148,24 @@ final class RangeReader {
         return starts;
     }
 
+    /** Those of {@link #committedFrom} for which the range itself does not show that the transaction began there. */
+    List<Long> mayLackTheirStart() {
+        return saved.range().suffixStart() == 0
+                ? List.of()
+                : committedFrom().keySet().stream()
+                        .filter(producer -> !fromFirstSequence.contains(producer))
+                        .toList();
+    }
+
     /** An outcome comes after its records, so a range with transactions is read twice rather than held in memory. */
     private NavigableMap<Long, End> markersOf(long producerId) {
         if (markers == null) {
             Map<Long, NavigableMap<Long, End>> found = new HashMap<>();
             forEachBatch(batch -> {
-                if (batch.isTransactional()) {
-                    firstOffsets.putIfAbsent(batch.producerId(), batch.baseOffset());
+                if (batch.isTransactional()
+                        && firstOffsets.putIfAbsent(batch.producerId(), batch.baseOffset()) == null
+                        && batch.baseSequence() == 0) {
+                    fromFirstSequence.add(batch.producerId());
                 }
                 for (Record record : batch.isControlBatch() ? batch : List.<Record>of()) {
                     String outcome = ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT

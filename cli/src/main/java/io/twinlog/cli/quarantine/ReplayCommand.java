@@ -108,6 +108,12 @@ final class ReplayCommand extends ClusterCommand {
                     "Do not wait until six minutes after the failover: your word that no producer is still retrying.")
     boolean producersDone;
 
+    @Option(
+            names = "--nothing-deleted",
+            description =
+                    "Also write transactions whose start only the other cluster could confirm: your word that the old writer had deleted none of their records.")
+    boolean nothingDeleted;
+
     @Option(names = "--dry-run", description = "Count the records and write nothing.")
     boolean dryRun;
 
@@ -206,11 +212,13 @@ final class ReplayCommand extends ClusterCommand {
                     peers.add(
                             target.logs().clusterId().equals(link.spec().peerClusterId())
                                     ? options.connect(target.logs().brokers(), writerConfig)
-                                    : peerOptions.connect(link.spec(), options));
+                                    : peerOptions.connect(holder.cluster, link.spec(), options));
                 }
             }
             peers.forEach(peer -> learn(fates, peer));
-            survey.compareWith(fates.histories);
+            if (withTransactions()) {
+                survey.compareWith(peers.isEmpty() ? writersHistory(target.logs()) : fates.histories, nothingDeleted);
+            }
             Replayer replayer = new Replayer(holder, target, fates, output);
             replayer.replayRecords(
                     ranges,
@@ -227,24 +235,43 @@ final class ReplayCommand extends ClusterCommand {
         }
     }
 
+    /** Where no peer is asked, the writer may still be the cluster that has the failover's report. */
+    private Histories writersHistory(WriterLogs logs) {
+        Histories histories = new Histories();
+        try {
+            Holdings writers = new Holdings(logs.cluster(), null);
+            writers.events();
+            histories.add(writers);
+        } catch (NoAnswer | Refusal e) {
+            output.progress("The writer's history cannot be read: " + e.getMessage());
+        }
+        return histories;
+    }
+
     /** The chosen transactions, less those that cannot be written whole. */
     private List<Unit> whole(
             Holdings holder, List<Saved> ranges, LostTransactions survey, WriterLogs logs, ReplayTally tally) {
         Map<Loss, Set<String>> deletions = new HashMap<>();
         Set<String> chosen = ranges.stream().map(Saved::id).collect(Collectors.toSet());
         List<Unit> whole = new ArrayList<>();
-        for (Unit unit : survey.with(outcomes())) {
+        for (Unit unit : survey.inOrder(outcomes(), holder)) {
             long producer = unit.key.producerId();
             String name = holder.names().getOrDefault(producer, Long.toString(producer));
+            // An old writer's producer without a name may be an earlier ID of a chosen one.
+            boolean mayBeChosen = !transactionalIds.isEmpty()
+                    && !holder.names().containsKey(producer)
+                    && unit.ranges.stream().allMatch(saved -> saved.transactions() != null);
             if (Collections.disjoint(chosen, unit.records.keySet())
                     || (producerId != null && producerId != producer)
-                    || (!transactionalIds.isEmpty() && !transactionalIds.contains(name))) {
+                    || (!transactionalIds.isEmpty() && !transactionalIds.contains(name) && !mayBeChosen)) {
                 continue;
             }
             Set<String> deletedFrom = deletions.computeIfAbsent(
                     new Loss(unit.key.link(), unit.key.generation()),
                     loss -> logs.thatMayDelete(holder.expiredIn(loss.link(), loss.generation())));
-            survey.flaw(unit, holder, deletedFrom)
+            Optional.of("its transactional ID is no longer known, and may be a chosen one; choose it by --producer-id")
+                    .filter(reason -> mayBeChosen)
+                    .or(() -> survey.flaw(unit, holder, deletedFrom))
                     .or(() -> unit.ranges.stream()
                             .filter(saved -> !chosen.contains(saved.id()))
                             .map(saved -> "it also wrote to " + RangeReplay.target(saved) + ", which is not chosen")

@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -93,11 +94,19 @@ final class WriterLogs implements AutoCloseable {
 
     /** Leaves out those that lose records only to a later value of their key. */
     Set<String> thatMayDelete(Set<TopicPartition> partitions) {
-        return extents(partitions).entrySet().stream()
-                .filter(log ->
-                        !log.getValue().exists() || topic(log.getKey().topic()).deletes())
+        return thatMayDelete(extents(partitions), this::topic);
+    }
+
+    static Set<String> thatMayDelete(Map<TopicPartition, Extent> logs, Function<String, Topic> topics) {
+        return logs.entrySet().stream()
+                .filter(log -> !log.getValue().exists()
+                        || topics.apply(log.getKey().topic()).deletes())
                 .map(log -> log.getKey().toString())
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    Remote cluster() {
+        return writer;
     }
 
     String clusterId() {

@@ -3,6 +3,7 @@ package io.twinlog.cli.quarantine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.Quarantined.Partial;
 import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.call.Quarantined.Transactions;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostTransactionsTest {
     private static final long PRODUCER = 7;
     private static final long CUT = 10;
+    private static final Transactions NO_PARTS = new Transactions("key", List.of(), 0, Set.of(), Set.of(), Set.of());
 
     @ParameterizedTest
     @ValueSource(ints = {1, 11, 12, 13, 70, 10_000})
@@ -58,8 +60,8 @@ class LostTransactionsTest {
         var decided = new Transactions("key", List.of(), 0, Set.of(PRODUCER), Set.of(PRODUCER), Set.of());
         LostTransactions survey = new LostTransactions();
 
-        survey.read(range("a", decided, 100, data(4, 0)));
-        survey.read(range("b", decided, 100, data(10, 0)));
+        survey.read(range("a", 2, decided, 100, data(4, 0)));
+        survey.read(range("b", 2, decided, 100, data(10, 0)));
 
         assertThat(survey.with(Set.of(LostRecord.COMMITTED))).singleElement().matches(unit -> unit.ownEpoch);
     }
@@ -81,7 +83,7 @@ class LostTransactionsTest {
         LostTransactions survey = new LostTransactions();
         survey.read(range("a", 100, data(10, 0), commit(11, 1)));
         var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
-        var noted = new Producer("teller", PRODUCER, -1, 1, 0, false, Map.of("a-0", 1, "b-0", 1));
+        var noted = new Producer("teller", PRODUCER, -1, 1, 0, false, Map.of("a-0", 1, "b-0", 1), null);
 
         assertThat(survey.lostTail(unit, noted, true, Set.of()).orElseThrow()).contains("lost the end of b-0");
         assertThat(List.of(
@@ -96,10 +98,22 @@ class LostTransactionsTest {
         survey.read(range("a", 100, data(10, 0), commit(11, 1), data(12, 1), commit(13, 2)));
         survey.read(range("b", 100, data(12, 1), commit(13, 2)));
         var first = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
-        var noted = new Producer("teller", PRODUCER, -1, 2, 1, false, Map.of("a-0", 2, "b-0", 2));
+        var noted = new Producer("teller", PRODUCER, -1, 2, 1, false, Map.of("a-0", 2, "b-0", 2), null);
 
         assertThat(survey.lostTail(first, noted, false, Set.of("c-0"))).isEmpty();
         assertThat(survey.lostTail(first, noted, false, Set.of("b-0"))).isPresent();
+    }
+
+    @Test
+    void aDeletionSparesTheTransactionsAfterTheFirstMarkerThatItLeft() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 1), data(12, 1), commit(13, 2)));
+        survey.read(range("b", 100, commit(11, 1), data(12, 2), commit(13, 3)));
+        var noted = new Producer("teller", PRODUCER, -1, 3, 2, false, Map.of("a-0", 2, "b-0", 3), null);
+
+        assertThat(survey.with(Set.of(LostRecord.COMMITTED)))
+                .map(unit -> survey.lostTail(unit, noted, false, Set.of("b-0")).isEmpty())
+                .containsExactly(false, true, true);
     }
 
     @Test
@@ -107,12 +121,59 @@ class LostTransactionsTest {
         LostTransactions survey = new LostTransactions();
         survey.read(range("a", 100, data(10, 0), commit(11, 0)));
         var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
-        var noted = new Producer("teller", PRODUCER, -1, 0, -1, true, Map.of("a-0", -1, "b-0", -1));
+        var noted = new Producer("teller", PRODUCER, -1, 0, -1, true, Map.of("a-0", -1, "b-0", -1), null);
 
         assertThat(survey.lostTail(unit, noted, false, Set.of("c-0"))).isEmpty();
         assertThat(survey.lostTail(unit, noted, false, Set.of("b-0"))).isPresent();
         assertThat(survey.lostTail(unit, null, false, Set.of("c-0"))).isPresent();
         assertThat(survey.lostTail(unit, null, false, Set.of())).isEmpty();
+    }
+
+    @Test
+    void aListThatDoesNotReachBackToATransactionClearsItOfNoLoss() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 1), data(12, 1), commit(13, 2)));
+        var units = survey.with(Set.of(LostRecord.COMMITTED));
+        var noted = new Producer("teller", PRODUCER, -1, 2, 1, false, Map.of("a-0", 2), new Partial(1, Map.of()));
+
+        assertThat(survey.lostTail(units.get(0), noted, false, Set.of("b-0"))).isPresent();
+        assertThat(survey.lostTail(units.get(0), noted, true, Set.of())).isPresent();
+        assertThat(survey.lostTail(units.get(0), noted, false, Set.of())).isEmpty();
+        assertThat(survey.lostTail(units.get(1), noted, true, Set.of("b-0"))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theOlderProtocolsListMustHaveMoreCommitsThanWereLost(int listed) {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 0), data(12, 0), commit(13, 0)));
+        var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
+        var partial = new Partial(1, Map.of("a-0", listed));
+        var noted = new Producer("teller", PRODUCER, -1, 0, -1, true, Map.of("a-0", -1), partial);
+
+        assertThat(survey.lostTail(unit, noted, false, Set.of("b-0")).isEmpty()).isEqualTo(listed > 2);
+    }
+
+    @Test
+    void theListOfAProducersNextIdClearsItOfNoLoss() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 32766), commit(11, 32767)));
+        var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
+        var next = new Producer("teller", PRODUCER + 1, PRODUCER, 0, -1, false, Map.of(), null);
+
+        assertThat(survey.lostTail(unit, next, false, Set.of("b-0"))).isPresent();
+    }
+
+    @Test
+    void aMarkerOfAnotherLossProvesNothing() {
+        LostTransactions survey = new LostTransactions();
+        survey.read(range("a", 100, data(10, 0), commit(11, 1)));
+        survey.read(range("b", 4, NO_PARTS, 100, data(10, 8), commit(11, 9)));
+        survey.read(range("b", 2, null, 100, data(10, 5), commit(11, 6)));
+        var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
+        var noted = new Producer("teller", PRODUCER, -1, 1, 0, false, Map.of("a-0", 1, "b-0", 1), null);
+
+        assertThat(survey.lostTail(unit, noted, true, Set.of()).orElseThrow()).contains("lost the end of b-0");
     }
 
     private static List<Map<String, Long>> committed(RangeReader... ranges) {
@@ -124,10 +185,11 @@ class LostTransactionsTest {
     }
 
     private static RangeReader range(String topic, int pieceBytes, MemoryRecords... batches) {
-        return range(topic, null, pieceBytes, batches);
+        return range(topic, 2, NO_PARTS, pieceBytes, batches);
     }
 
-    private static RangeReader range(String topic, Transactions parts, int pieceBytes, MemoryRecords... batches) {
+    private static RangeReader range(
+            String topic, int generation, Transactions parts, int pieceBytes, MemoryRecords... batches) {
         ByteArrayOutputStream all = new ByteArrayOutputStream();
         Stream.of(batches).forEach(batch -> all.writeBytes(Utils.toArray(batch.buffer())));
         byte[] bytes = all.toByteArray();
@@ -137,7 +199,7 @@ class LostTransactionsTest {
         Saved saved = new Saved(
                 topic,
                 "main",
-                2,
+                generation,
                 0,
                 new UUID(1, 1),
                 new Suffix(topic, 0, CUT, 14),

@@ -42,6 +42,11 @@ public interface Operator {
 
     record DescribeLink(@Nullable String link) implements Call<LinkInfo> {}
 
+    record LocatePeer(String link) implements Call<PeerAddresses> {}
+
+    /** @param brokers the other cluster's, as they were last learned through the link's addresses */
+    record PeerAddresses(List<String> brokers) {}
+
     /** Each null leaves a setting as it is. Addresses change on this cluster, the rest on both. */
     record AlterLink(
             @Nullable String link,

@@ -189,6 +189,7 @@ public interface Quarantined {
     /**
      * The transactional IDs of one coordinator, as an old writer noted them at its rejoin.
      *
+     * @param producers the producer IDs that a transactional ID has had come oldest first
      * @param seesPowerFailures whether the history would show any that its brokers had, as from release 0.3.1
      */
     record Producers(
@@ -201,6 +202,7 @@ public interface Quarantined {
      *     be that one's, or an earlier one's whose marker a power failure took, so no epoch is given.
      * @param lastCommits by topic-partition, the epoch of the last commit marker due there. In transaction version 1
      *     it is -1, and before release 0.3.1 absent.
+     * @param partial null if {@code lastCommits} has all of its commits, and in a note of release 0.3.0
      */
     record Producer(
             String transactionalId,
@@ -209,10 +211,19 @@ public interface Quarantined {
             int epoch,
             int committedEpoch,
             boolean committedUnnumbered,
-            Map<String, Integer> lastCommits) {
+            Map<String, Integer> lastCommits,
+            @Nullable Partial partial) {
         /** In {@code lastCommits}, which keeps the latest. */
         public static final int MOST_PARTITIONS = 1000;
     }
+
+    /**
+     * How far back a producer's list of partitions reaches.
+     *
+     * @param fromEpoch it has every commit whose records have this epoch or a later one
+     * @param commits by topic-partition, how many of the last version 1 commits there it has
+     */
+    record Partial(int fromEpoch, Map<String, Integer> commits) {}
 
     /** The producers whose lost transactions are no longer whole, since a range was purged. */
     record Purged(String link, int generation, Set<Long> producers) {}

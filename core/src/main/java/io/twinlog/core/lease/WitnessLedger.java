@@ -8,6 +8,7 @@ import io.twinlog.core.lease.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -24,6 +25,7 @@ public final class WitnessLedger {
     static final int MAX_SEATS = 10_000;
 
     private static final int CLUSTERS_PER_LINK = 2;
+    private static final int PULSES_PER_LINK = 1000;
 
     private final Supplier<UUID> randomIds;
     private final LongSupplier nanos;
@@ -41,6 +43,9 @@ public final class WitnessLedger {
 
         /** The standby's last word, not its highest: it may be restored too. */
         Map<Integer, Long> stampByGeneration = Map.of();
+
+        /** By cluster and broker. */
+        final Map<List<Object>, Long> pulses = new HashMap<>();
 
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
@@ -85,6 +90,16 @@ public final class WitnessLedger {
         return peers.leftMs(now) > 0
                 && seat.mirrored.getOrDefault(ask.peerClusterId(), -1)
                         != ask.ticket().generation();
+    }
+
+    public synchronized Pulse.Highest pulse(Pulse told) {
+        Entry seat = seats.get(told.seat());
+        List<Object> broker = List.of(told.clusterId(), told.broker());
+        boolean keeps = seat != null
+                && seat.heard.containsKey(told.clusterId())
+                && (seat.pulses.containsKey(broker) || (told.count() > 0 && seat.pulses.size() < PULSES_PER_LINK));
+        return new Pulse.Highest(
+                seat != null && keeps ? seat.pulses.merge(broker, told.count(), Math::max) : told.count());
     }
 
     public synchronized Standing tell(TellWitness told) {

@@ -30,6 +30,25 @@ class WitnessLedgerTest {
     }
 
     @Test
+    void keepsEachBrokersHighestPulse() {
+        introduce(SEAT, "east");
+        ledger.pulse(new Pulse(SEAT, "east", 1, 9));
+
+        assertThat(ledger.pulse(new Pulse(SEAT, "east", 1, 4)).count()).isEqualTo(9);
+        assertThat(ledger.pulse(new Pulse(SEAT, "east", 2, 4)).count()).isEqualTo(4);
+    }
+
+    /** A known issue: a backup then passes for the disks that died. */
+    @Test
+    void aRestartForgetsThePulses() {
+        introduce(SEAT, "east");
+        ledger.pulse(new Pulse(SEAT, "east", 1, 9));
+        WitnessLedger restarted = new WitnessLedger(UUID::randomUUID, () -> 0);
+
+        assertThat(restarted.pulse(new Pulse(SEAT, "east", 1, 4)).count()).isEqualTo(4);
+    }
+
+    @Test
     void refusesEveryTicketBelowAFloorThatNeverFalls() {
         introduce(SEAT, "west");
         assertThat(grantsToEast(SEAT, new Ticket(3, 0))).isFalse();

@@ -80,6 +80,7 @@ class SecurityIT {
             "ReadQuarantine",
             "ListReads",
             "ReadNames",
+            "LocatePeer",
             "LocatePieces");
     private static final List<String> OPERATING = List.of(
             "CreateLink",
