@@ -69,7 +69,15 @@ final class ClusterProblems {
                     "Over half of this generation's leader epochs are used in " + Names.some(worn) + ".",
                     "Find out why leaders change so often, and switch over and back before they run out."));
         }
-        if (standby && !unwritable.isEmpty()) {
+        if (standby) {
+            problems.addAll(ofReplicas(unwritable, unwritableOwn, alone));
+        }
+        return problems;
+    }
+
+    private static List<Problem> ofReplicas(List<String> unwritable, List<String> unwritableOwn, List<String> alone) {
+        List<Problem> problems = new ArrayList<>();
+        if (!unwritable.isEmpty()) {
             problems.add(new Problem(
                     Problem.TOO_FEW_REPLICAS,
                     true,
@@ -77,7 +85,7 @@ final class ClusterProblems {
                             + " in sync than min.insync.replicas, so they would take no writes after a flip.",
                     "Start the standby's other brokers, or let them catch up."));
         }
-        if (standby && !unwritableOwn.isEmpty()) {
+        if (!unwritableOwn.isEmpty()) {
             problems.add(new Problem(
                     "internal-replicas",
                     true,
@@ -85,7 +93,7 @@ final class ClusterProblems {
                             + " in sync than min.insync.replicas, so a failover could not store what it cuts and settles.",
                     "Start the standby's other brokers, or let them catch up."));
         }
-        if (standby && !alone.isEmpty()) {
+        if (!alone.isEmpty()) {
             problems.add(new Problem(
                     "one-replica",
                     false,
