@@ -19,11 +19,11 @@ Whenever the links' settings change, or a coordinator is loaded, the writer note
 It waits while groups return from a failover, since those are owed an earlier place.
 
 Left over: nobody knows where such a member really began. If it was behind at that moment, and commits nothing there before a failover, it skips what it had yet to read below the noted end.
-Noting the log's start would hand every such group days of old records.
+Noting the log's start would hand every such group days of old records. The brokers hold the same for a member that began before those records as for one that began after them, but for timestamps, which producers choose.
 
 ## Test
 
-`cases/groups/members_before_the_link.py`.
+`cases/groups/members_before_the_link.py`. `cases/groups/unknown_starts.py` is expected to fail.
 
 ## Cost
 

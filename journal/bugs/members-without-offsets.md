@@ -27,11 +27,14 @@ Answering with the log's start passed the scripts in a trial, but hands a `lates
 A group whose note had not crossed, while later records had, at first got the cut and skipped what it had yet to read below it. Now each broker of the standby samples its copies' ends twice a second, and keeps
 the sample from the last moment before which everything has crossed (`LostStarts`). Such a group began after that, and is led there. Timestamps were not used, since producers choose them.
 
-Left over: the samples are in memory. A leader that has restarted since that moment gives its earliest, or else the cut.
+Left over: the samples are in memory. A leader that has restarted since that moment gives its earliest, or else the cut. Storing them, or asking the other replicas, has not been tried.
+
+And a group that began within the loss starts at the end if none of its members comes back. No fix can exist: the new writer has no trace of it, so its requests are those of a new group, which must start there.
 
 ## Test
 
 `cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
+`cases/groups/unknown_starts.py` is expected to fail, and so is `start_behind_the_records.py` with `RESTART=1`, which is run by hand.
 
 ## Cost
 

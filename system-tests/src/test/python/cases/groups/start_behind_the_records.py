@@ -1,7 +1,7 @@
 """The offsets log has a backlog while two `latest` groups begin, so their starts do not cross. Later records do. After the
 failover each member must get those, and none from long before it began. Three members with `by_duration`, of which
 two began before the backlog, must go back to no later a record than their first. Two that search for a fixed time
-as they return must be told the truth."""
+as they return must be told the truth. RESTART=1 restarts the new writer before the first two return, and is expected to fail."""
 
 import os
 import time
@@ -14,6 +14,7 @@ from polling import Polling, finish, stored
 # These names' hashes, and that of "s", choose the same coordinator among six.
 GROUPS, FILLER = {"a": "classic", "g": "consumer"}, "m"
 COMMITS, RUNGS = 300, 1200
+RESTART = os.environ.get("RESTART")
 
 
 def fill_the_offsets_log(p):
@@ -90,6 +91,9 @@ def check():
         write(p.east, "t", kept)
         until(lambda: read(p.west, "t") == old + kept, "the later records on the standby", 120)
         p.fail_over()
+        if RESTART:
+            p.act("stop", "west")
+            p.act("start", "west")
         need(stored(p.west, FILLER, "filler") < COMMITS - 1, "inconclusive: the backlog had crossed")
         for each in members.values():
             each.busy = False
@@ -110,4 +114,4 @@ def check():
         return "each got all that came after it began"
 
 
-main(check)
+main(check, known=RESTART and "50 of 50 skipped")

@@ -1,9 +1,10 @@
 """The writer deletes what a group has read while the standby is away, and dies while the standby catches up. The group's
-mirrored offset lies below the gap, and must not make it jump to the end. CONTROL=1 leaves the deletion out, and RETENTION=1
-lets retention.bytes delete.
+mirrored offset lies below the gap, and must not make it jump to the end. A group that committed -1 must still have no
+offset. CONTROL=1 leaves the deletion out, and RETENTION=1 lets retention.bytes delete.
 """
 
 import os
+import struct
 import time
 
 from confluent_kafka import Consumer, TopicPartition
@@ -11,6 +12,7 @@ from confluent_kafka.admin import NewTopic
 
 from lib import CONTROL, QUIET, admin, committed, main, missing, named, need, pair, read, say, until, write
 from logs import extent, trim
+from wire import Wire, text
 
 RETENTION, PAD = os.environ.get("RETENTION"), " " + "x" * 10_000
 
@@ -36,6 +38,15 @@ def work(p, upto, seen):
                 c.commit(m, asynchronous=False)
                 c.close()
                 return
+
+
+def commit_none(p, group):
+    """librdkafka would not send it. Returns once the standby has the group."""
+    wire = Wire(p.east)
+    body = text(group) + struct.pack(">i", -1) + text("") + struct.pack(">qi", -1, 1) + text("q")
+    need(wire.coordinate(8, 2, body + struct.pack(">iiq", 1, 0, -1) + text(""), 15) == 0, "inconclusive: no commit")
+    west = admin(p.west)
+    until(lambda: group in [each.group_id for each in west.list_consumer_groups().result(30).valid], "its copy")
 
 
 def check():
@@ -66,6 +77,7 @@ def check():
         work(p, 100, seen)
         p.settle()
         until(lambda: committed(p.west, "g", "q") == 100, "the offset on the standby")
+        commit_none(p, "unset")
         p.act("kill", "west")  # The standby is away for a while.
         put(100, 1000)
         work(p, 1000, seen)
@@ -100,6 +112,8 @@ def check():
             "rewound",
             report["rewound_groups"],
         )
+        unset = committed(p.west, "unset", "q")
+        need(unset < 0, f"a group without an offset was given {unset}")
         write(p.clients, "q", named("new", 0, 100))
         c, end = member(p), time.time() + 90
         while not c.assignment():
