@@ -9,6 +9,7 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,7 +125,8 @@ final class OldBuffers {
     /** Asks for the new epochs, until they have come. For one thread. */
     void review() {
         List<Store.Bump> bumps = new ArrayList<>();
-        var topics = broker.view().image().topics();
+        LinkView view = broker.view();
+        var topics = view.image().topics();
         byConnection.forEach((connection, checks) -> {
             // Its fetch will come on another, where nothing shows whose it is.
             boolean closed = isClosed(connection);
@@ -134,7 +136,7 @@ final class OldBuffers {
                         || partition.leaderEpoch > check.leaderEpoch()
                         || (closed && !check.lossy() && !check.overrun())) {
                     checks.remove(id, check);
-                } else if (closed || check.overrun()) {
+                } else if ((closed || check.overrun()) && isWritten(view, id)) {
                     bumps.add(new Store.Bump(id, check.leaderEpoch()));
                 }
             });
@@ -144,6 +146,13 @@ final class OldBuffers {
             LOG.info("Raising {} leader epochs, for consumers that may have read past a failover's cut", bumps.size());
             broker.network().await(Address.CONTROLLER, new Store.BumpEpochs(bumps), TIMEOUT);
         }
+    }
+
+    /** An election would hold up a switchover, which brings a new epoch itself. */
+    private static boolean isWritten(LinkView view, PartitionId id) {
+        TopicImage topic = view.image().topics().getTopic(LinkView.kafkaId(id.topic()));
+        Link link = topic == null ? null : view.linkOfTopic(topic.name());
+        return link == null || link.phase() == Phase.WRITING;
     }
 
     private boolean isClosed(String connection) {
