@@ -17,7 +17,7 @@ librdkafka checks its fetcher's position, and drops its whole queue at a truncat
 
 A Java consumer that has passed a check with an old epoch next fetches at or below the cut, unless it has sought or had such a buffer. The leader refuses any other fetch on that connection, and asks for a new leader epoch (`OldBuffers`).
 The client then checks its position again, and goes back only if its last record is lost. The same is done if the connection closes before a fetch.
-Left over: it still delivers the lost records in its buffer. And it skips if it loses that connection and fetches on another within a quarter of a second.
+Left over: it still delivers the lost records in its buffer. And it skips if it loses that connection and fetches on another within a quarter of a second; no case can stage that race reliably.
 
 A gap in the offsets after the cut mended K3 in a trial. But the rejoin then kept 300 lost records while `check` passed, an idle group lagged by 2^33, and what it stores is permanent. It does nothing for history-5.
 Refusing the pipeline's commit would not help, since its next one passes the same inputs.
@@ -25,6 +25,10 @@ Refusing the pipeline's commit would not help, since its next one passes the sam
 A second trial answered a position check with the offset that the client's group had at the failover, in place of the cut. The pipeline then went back, and made all 100 results. The other two consumers skipped as before.
 It was not kept. A check names no group, so the trial read that from Java's default `client.id`, and librdkafka's clients all share theirs. A consumer that never commits has no such offset.
 By reading, the pipeline still loses its results if it stops between its commit and its next poll, and a consumer with `auto.offset.reset=none` would fail at a sound position.
+
+A third trial kept librdkafka's queue. It passed the check, answered the next fetch past the cut with "out of range", and the reset with the cut. A consumer at offset 1 then got all 800 surviving records, where it gets one today.
+It was not kept, since it harmed two consumers that are right today. One that stood at the cut was given 300 lost records. One that paused and resumed among the lost records skipped 101 new ones.
+All three send the leader the same requests until then. A fetch names no epoch of its last record, and a pipeline's fetch is sound, so nothing at the fetch helps history-5.
 
 The failover's runbook has the steps that keep these applications right.
 
