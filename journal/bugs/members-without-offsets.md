@@ -27,16 +27,18 @@ Answering with the log's start passed the scripts in a trial, but hands a `lates
 A group whose note had not crossed, while later records had, at first got the cut and skipped what it had yet to read below it. Now each broker of the standby samples its copies' ends twice a second, and keeps
 the sample from the last moment before which everything has crossed (`LostStarts`). Such a group began after that, and is led there. Timestamps were not used, since producers choose them.
 
-Left over: the samples are in memory. A leader that has restarted since that moment gives its earliest, or else the cut. Storing them, or asking the other replicas, has not been tried.
+At first the samples were only in memory, so a leader that had restarted gave the cut. Now a broker also writes that sample to a file once it is 3 s old (`SavedEnds`).
 
+Left over: a leader that was down when the loss began, or lost that file with its power, gives its earliest sample, or else the cut.
 And a group that began within the loss starts at the end if none of its members comes back. No fix can exist: the new writer has no trace of it, so its requests are those of a new group, which must start there.
 
 ## Test
 
 `cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
-`cases/groups/unknown_starts.py` is expected to fail, and so is `start_behind_the_records.py` with `RESTART=1`, which is run by hand.
+`cases/groups/unknown_starts.py` is expected to fail, and so is `start_behind_the_records.py` with `FORGET=1`, which is run by hand.
 
 ## Cost
 
 A member's first "no offset" waits for a call to each leader and one write. For a moment after a failover, a client with a returning member's principal and client ID is told too low an end. A static member that never commits reads all of its own run again.
-A member whose start is lost also gets the records of up to a second before the loss window.
+A member whose start is lost also gets the records of up to a second before the loss window, or 4 s if the leader has restarted.
+A standby that is over 3 s behind writes a small file every 3 s.

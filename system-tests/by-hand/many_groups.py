@@ -3,11 +3,13 @@ with the return of every member, must take under 60 s. A third of the groups com
 commit. One more holds every partition. The members are single requests. Run it with src/test/python/cases/run."""
 
 import os
+import re
 import struct
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from confluent_kafka.admin import NewTopic
 
@@ -104,6 +106,12 @@ def flips(p):
         times[len(times), verb] = time.monotonic() - began
         say(f"{verb}: {flipped:.1f} s, and {time.monotonic() - began:.1f} s until all were back; {dismissed} dismissed")
         need(verb == "failover" or not dismissed, "a switchover dismissed members")
+    lines = [line for log in Path(p.folder).rglob("node.log") for line in log.read_text(errors="replace").splitlines()]
+    need(lines, "inconclusive: no broker's output was found")
+    faults = [
+        line for line in lines if re.search("RecordTooLarge|OutOfMemory|A task of .* failed|interceptor failed", line)
+    ]
+    need(not faults, faults[:3])
     need(max(times.values()) < 60, f"too slow: {times}")
     return "each flip took under 60 s"
 
@@ -111,7 +119,17 @@ def flips(p):
 def check():
     with tempfile.TemporaryDirectory(prefix="case-", ignore_cleanup_errors=True) as folder:
         try:
-            sizes = ("--brokers", 1, "--combined", "--heap", "3g", "--rtt-ms", 40)
+            sizes = (
+                "--brokers",
+                1,
+                "--combined",
+                "--heap",
+                "3g",
+                "--rtt-ms",
+                40,
+                "--set",
+                "group.initial.rebalance.delay.ms=0",
+            )
             twinlog("sandbox", "up", "--dir", folder, "--base-port", BASE, *sizes)
             return flips(Pair(folder))
         finally:

@@ -1,20 +1,22 @@
 """The offsets log has a backlog while two `latest` groups begin, so their starts do not cross. Later records do. After the
 failover each member must get those, and none from long before it began. Three members with `by_duration`, of which
 two began before the backlog, must go back to no later a record than their first. Two that search for a fixed time
-as they return must be told the truth. RESTART=1 restarts the new writer before the first two return, and is expected to fail."""
+as they return must be told the truth. The standby is restarted before the failover. FORGET=1 has it lose its
+file of earlier ends then, and is expected to fail."""
 
 import os
 import time
+from pathlib import Path
 
 from confluent_kafka import Consumer, Producer, TopicPartition
 
-from lib import QUIET, Java, main, missing, named, need, pair, patiently, read, until, write
+from lib import QUIET, Java, attempt, main, missing, named, need, pair, patiently, read, until, write
 from polling import Polling, finish, stored
 
 # These names' hashes, and that of "s", choose the same coordinator among six.
 GROUPS, FILLER = {"a": "classic", "g": "consumer"}, "m"
 COMMITS, RUNGS = 300, 1200
-RESTART = os.environ.get("RESTART")
+FORGET = os.environ.get("FORGET")
 
 
 def fill_the_offsets_log(p):
@@ -90,10 +92,13 @@ def check():
             each.hold()
         write(p.east, "t", kept)
         until(lambda: read(p.west, "t") == old + kept, "the later records on the standby", 120)
-        p.fail_over()
-        if RESTART:
-            p.act("stop", "west")
-            p.act("start", "west")
+        p.act("kill", "east")
+        p.act("stop", "west")
+        for file in Path(p.folder).rglob("twinlog-ends.*") if FORGET else []:
+            file.unlink()
+        p.act("start", "west")
+        until(lambda: attempt("failover", "--dry-run", "--bootstrap-server", p.west).returncode == 0, "west", 120)
+        p.command("failover", p.west)
         need(stored(p.west, FILLER, "filler") < COMMITS - 1, "inconclusive: the backlog had crossed")
         for each in members.values():
             each.busy = False
@@ -114,4 +119,4 @@ def check():
         return "each got all that came after it began"
 
 
-main(check, known=RESTART and "50 of 50 skipped")
+main(check, known=FORGET and "50 of 50 skipped")

@@ -27,7 +27,7 @@ def check():
 
         clusters = p.layout["clusters"]
         peers = ("--standby", clusters["west"]["peer"], "--witness", clusters["east"]["witness_url"])
-        p.command("link create", p.east, *peers, "--follow-listener", "CLIENTS")
+        p.command("link create", p.east, *peers, "--writer", clusters["east"]["peer"], "--follow-listener", "CLIENTS")
         until(lambda: attempt("check", "--bootstrap-server", p.west).returncode == 0, "west is ready", 120)
         p.settle()
         p.lag()

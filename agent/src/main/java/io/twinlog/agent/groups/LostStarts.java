@@ -2,6 +2,7 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.groups.Resets.End;
 import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
 import io.twinlog.core.beat.BeatCalls.Source;
 import io.twinlog.core.call.Address;
@@ -12,7 +13,9 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,13 +25,18 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsImage;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds where a member began whose {@link Start} had not crossed, by this broker's {@link EarlierEnds}. Nothing is durable. */
+/** Bounds where a member began whose {@link Start} had not crossed, by this broker's {@link EarlierEnds}. */
 final class LostStarts {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    private record Ends(long wallMs, TopicsImage topics, Map<PartitionId, Long> stable) {
+    /** While less than this has yet to cross, nothing is saved. The file is renewed no more often. */
+    private static final long SAVE_AFTER_MS = 3000;
+
+    /** @param topics null if the ends were read from the file */
+    private record Ends(long wallMs, @Nullable TopicsImage topics, Map<PartitionId, Long> stable) {
         long of(PartitionId partition) {
-            boolean existed = topics.getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
+            boolean existed = topics == null
+                    || topics.getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
             return existed ? stable.getOrDefault(partition, Start.UNKNOWN) : 0;
         }
     }
@@ -38,6 +46,9 @@ final class LostStarts {
     private final Broker broker;
     private final Map<UUID, Followed> byLink = new ConcurrentHashMap<>();
 
+    /** The time of the sample in each known link's file, or 0 if it has none. */
+    private final Map<UUID, Long> savedMs = new HashMap<>();
+
     LostStarts(Broker broker) {
         this.broker = broker;
     }
@@ -45,23 +56,67 @@ final class LostStarts {
     /** For one thread. */
     void sample() {
         LinkView view = broker.view();
-        byLink.keySet()
-                .removeIf(id ->
-                        view.links().stream().noneMatch(link -> link.spec().id().equals(id)));
-        for (Link link : view.links()) {
-            if (link.phase() == Phase.FOLLOWING) {
-                Followed followed = byLink.compute(
-                        link.spec().id(),
-                        (id, last) -> last != null && last.generation() == link.generation()
-                                ? last
-                                : new Followed(link.generation(), new EarlierEnds<>()));
-                Long crossedNanos = crossedNanos(link);
-                followed.ends().add(read(view, link), System.nanoTime(), crossedNanos);
+        for (UUID id : List.copyOf(savedMs.keySet())) {
+            if (view.links().stream().noneMatch(link -> link.spec().id().equals(id))) {
+                byLink.remove(id);
+                savedMs.remove(id);
+                new SavedEnds(broker, id).delete();
             }
+        }
+        for (Link link : view.links()) {
+            savedMs.computeIfAbsent(link.spec().id(), this::restore);
+            if (link.phase() == Phase.FOLLOWING) {
+                EarlierEnds<Ends> sampled = byLink.compute(
+                                link.spec().id(),
+                                (id, last) -> last != null && last.generation() == link.generation()
+                                        ? last
+                                        : new Followed(link.generation(), new EarlierEnds<>()))
+                        .ends();
+                Long crossedNanos = crossedNanos(link);
+                Ends earliest = sampled.get();
+                if (crossedNanos != null || earliest == null || earliest.topics() != null) {
+                    sampled.add(read(view, link), System.nanoTime(), crossedNanos);
+                }
+            }
+            save(link.spec().id());
         }
     }
 
-    /** The place's offset, or its bound if it has none. That is {@link Start#UNKNOWN} if this broker had no copy of the partition in that generation, or has restarted since. */
+    private long restore(UUID link) {
+        SavedEnds.Saved saved = new SavedEnds(broker, link).read();
+        if (saved == null) {
+            return 0;
+        }
+        Map<PartitionId, Long> stable = new HashMap<>();
+        saved.ends().forEach(end -> stable.put(end.partition(), end.offset()));
+        long ageNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, System.currentTimeMillis() - saved.wallMs()));
+        var sampled = new EarlierEnds<Ends>();
+        sampled.add(new Ends(saved.wallMs(), null, stable), System.nanoTime() - ageNanos, null);
+        byLink.put(link, new Followed(saved.generation(), sampled));
+        return saved.wallMs();
+    }
+
+    private void save(UUID link) {
+        Followed followed = byLink.get(link);
+        Ends earliest = followed == null ? null : followed.ends().get();
+        long lastMs = savedMs.getOrDefault(link, 0L);
+        if (followed == null || earliest == null) {
+            return;
+        }
+        if (System.currentTimeMillis() - earliest.wallMs() < SAVE_AFTER_MS) {
+            if (lastMs != 0) {
+                new SavedEnds(broker, link).delete();
+                savedMs.put(link, 0L);
+            }
+        } else if (earliest.wallMs() - lastMs >= SAVE_AFTER_MS) {
+            List<End> ends = new ArrayList<>();
+            earliest.stable().forEach((partition, offset) -> ends.add(new End(partition, offset)));
+            new SavedEnds(broker, link).write(followed.generation(), earliest.wallMs(), ends);
+            savedMs.put(link, earliest.wallMs());
+        }
+    }
+
+    /** The place's offset, or its bound if it has none. That is {@link Start#UNKNOWN} if this broker had no copy of the partition in that generation. */
     long earliest(Link link, OwedResets.Place place, PartitionId partition) {
         Ends ends = ends(link, place.generation());
         if (ends == null || place.offset() != Start.UNKNOWN) {
