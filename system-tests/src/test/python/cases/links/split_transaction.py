@@ -1,5 +1,5 @@
 """`link alter` takes a group and a topic out of two open transactions. No switchover may carry the rest of them, and one that
-aborts them must leave no offsets open on the old writer."""
+aborts them must leave no offsets open on the old writer. A third leaves the link whole, and must go on."""
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -7,7 +7,7 @@ from lib import QUIET, Short, attempt, main, named, need, pair, read, until, wri
 from linking import await_ready, commit, create_topics, link
 
 
-def begin(p, name, topics, group):
+def begin(p, name, topics, group, source="orders"):
     producer = Producer(
         {"bootstrap.servers": p.east, "transactional.id": name, "transaction.timeout.ms": 900_000, **QUIET}
     )
@@ -17,7 +17,7 @@ def begin(p, name, topics, group):
         producer.produce(topic, name, partition=0)
     need(producer.flush(60) == 0, "inconclusive: no records")
     member = Consumer({"bootstrap.servers": p.east, "group.id": group, **QUIET}).consumer_group_metadata()
-    producer.send_offsets_to_transaction([TopicPartition("orders", 0, 4)], member, 60)
+    producer.send_offsets_to_transaction([TopicPartition(source, 0, 4)], member, 60)
     return producer
 
 
@@ -41,8 +41,14 @@ def check():
             begin(p, "by-topic", ["debits", "credits"], "stays"),
             begin(p, "whole", ["debits"], "stays"),
         ]
+        leaving = begin(p, "leaving", [], "leaves", "credits")
         p.command("link alter", p.east, "--topics", "orders|debits", "--groups", "stays", "--drop-in-use")
         await_ready(p.west, "main")
+        try:
+            leaving.produce("credits", "whole", partition=0)
+            leaving.commit_transaction(60)
+        except KafkaException as error:
+            raise Short(f"a transaction that left the link whole is refused: {error}") from None
 
         def is_refused():
             done = attempt("switchover", "--bootstrap-server", p.west)
@@ -56,7 +62,7 @@ def check():
         )
         await_ready(p.east, "main")
         need(stable_offset(p.east, "leaves") == 3, "the aborted offset counts")
-        need(not read(p.west, "debits") and not read(p.east, "credits"), "a part is visible")
+        need(not read(p.west, "debits") and "by-topic" not in read(p.east, "credits"), "a part is visible")
         return f"none of the {len(producers)} is half there"
 
 

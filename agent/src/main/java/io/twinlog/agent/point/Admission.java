@@ -38,7 +38,14 @@ final class Admission implements TransactionOwners {
     private static final int MAX_REMEMBERED = 100_000;
 
     /** From a group's coordinator, since Kafka does not tell a transaction's whose offsets it commits. */
-    record AdmitOffsets(String transactionalId, Set<String> owners) implements Call<Admitted> {}
+    record AdmitOffsets(
+            String transactionalId,
+            Set<String> owners,
+            @Nullable Set<OffsetSource> sources) implements Call<Admitted> {
+        Set<String> ownersIn(LinkView view) {
+            return OffsetSource.owners(view, sources, owners);
+        }
+    }
 
     record Admitted(boolean allowed) {}
 
@@ -47,8 +54,8 @@ final class Admission implements TransactionOwners {
 
     private final Broker broker;
     private final Coordinator coordinator;
-    /** Who owns the offsets of each open transaction that has committed some. */
-    private final Map<String, Set<String>> offsetOwners = new ConcurrentHashMap<>();
+    /** The last offsets of each open transaction that has committed some. */
+    private final Map<String, AdmitOffsets> offsets = new ConcurrentHashMap<>();
 
     private final Map<String, Beginning> beginnings = new ConcurrentHashMap<>();
 
@@ -63,7 +70,7 @@ final class Admission implements TransactionOwners {
                 .repeat(
                         "admission",
                         Duration.ofSeconds(1),
-                        () -> List.of(offsetOwners, beginnings)
+                        () -> List.of(offsets, beginnings)
                                 .forEach(known -> known.keySet().removeIf(id -> coordinator.find(id) == null)));
     }
 
@@ -79,7 +86,7 @@ final class Admission implements TransactionOwners {
             return Errors.NONE;
         }
         List<TopicPartition> present = openPartitions(known.transactionMetadata());
-        if (!staysWhole(transactionalId, present, owners(added))) {
+        if (!staysWhole(view, transactionalId, present, owners(view, added))) {
             return Errors.POLICY_VIOLATION;
         }
         if (present.isEmpty()) {
@@ -117,7 +124,7 @@ final class Admission implements TransactionOwners {
         if (state != TransactionState.ONGOING
                 && state != TransactionState.COMPLETE_COMMIT
                 && state != TransactionState.COMPLETE_ABORT) {
-            offsetOwners.remove(transaction.transactionalId());
+            offsets.remove(transaction.transactionalId());
             beginnings.remove(transaction.transactionalId());
         }
     }
@@ -128,21 +135,23 @@ final class Admission implements TransactionOwners {
         if (known == null) {
             return new Admitted(true);
         }
-        boolean whole = staysWhole(call.transactionalId(), openPartitions(known.transactionMetadata()), call.owners());
+        LinkView view = broker.view();
+        boolean whole = staysWhole(
+                view, call.transactionalId(), openPartitions(known.transactionMetadata()), call.ownersIn(view));
         if (whole) {
-            offsetOwners.put(call.transactionalId(), call.owners());
+            offsets.put(call.transactionalId(), call);
         }
         return new Admitted(whole);
     }
 
-    private boolean staysWhole(String transactionalId, List<TopicPartition> present, Set<String> added) {
+    private boolean staysWhole(LinkView view, String transactionalId, List<TopicPartition> present, Set<String> added) {
         Set<String> others = new HashSet<>(added);
-        others.addAll(offsetOwners.getOrDefault(transactionalId, Set.of()));
-        return isWhole(transactionalId, present, others);
+        Optional.ofNullable(offsets.get(transactionalId)).ifPresent(earlier -> others.addAll(earlier.ownersIn(view)));
+        return isWhole(view, transactionalId, present, others);
     }
 
-    boolean isWhole(String transactionalId, List<TopicPartition> partitions, Set<String> otherOwners) {
-        Set<String> owners = owners(partitions);
+    boolean isWhole(LinkView view, String transactionalId, List<TopicPartition> partitions, Set<String> otherOwners) {
+        Set<String> owners = owners(view, partitions);
         owners.addAll(otherOwners);
         if (owners.size() > 1) {
             LOG.warn(
@@ -176,8 +185,7 @@ final class Admission implements TransactionOwners {
                                 .contains(link.spec().id()));
     }
 
-    private Set<String> owners(Collection<TopicPartition> partitions) {
-        LinkView view = broker.view();
+    private static Set<String> owners(LinkView view, Collection<TopicPartition> partitions) {
         return partitions.stream()
                 .filter(partition -> !Coordinator.isOffsets(partition))
                 .map(partition -> owner(view.linkOfTopic(partition.topic())))

@@ -11,9 +11,9 @@ import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -26,6 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges a transaction at its commit, if {@link Admission} has not seen all of it: because it began before a link was
@@ -38,7 +39,11 @@ final class CommitAdmission {
     /** To a group coordinator: who owns the offsets that this producer's open transaction has committed? */
     record ListOffsetOwners(int log, long producerId) implements Call<OffsetOwners> {}
 
-    record OffsetOwners(Set<String> owners) {}
+    record OffsetOwners(Set<String> owners, @Nullable Set<OffsetSource> sources) {
+        Set<String> ownersIn(LinkView view) {
+            return OffsetSource.owners(view, sources, owners);
+        }
+    }
 
     private final Broker broker;
     private final Admission admission;
@@ -75,13 +80,13 @@ final class CommitAdmission {
                 .toList();
         Futures.all(asked)
                 .thenApply(answers -> answers.stream()
-                        .flatMap(answer -> answer.owners().stream())
+                        .flatMap(answer -> answer.ownersIn(view).stream())
                         .collect(Collectors.toSet()))
                 .whenCompleteAsync(
                         (owners, failure) -> {
                             if (failure != null) {
                                 broker.requests().fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
-                            } else if (admission.isWhole(end.transactionalId(), partitions, owners)) {
+                            } else if (admission.isWhole(view, end.transactionalId(), partitions, owners)) {
                                 admitted.add(request);
                                 broker.requests().resume(request);
                             } else {
@@ -118,15 +123,13 @@ final class CommitAdmission {
                 .mapToLong(ProducerState::currentTxnStartOffset)
                 .findAny()
                 .orElse(end);
-        LinkView view = broker.view();
-        Set<String> owners = new TreeSet<>();
+        Set<OffsetSource> sources = new HashSet<>();
         Logs.find(log, start, end, batch -> {
             if (batch.producerId() == call.producerId()) {
-                OffsetRecords.forEach(
-                        batch, (key, value) -> owners.add(OffsetAdmission.owner(view, key.group(), key.topic())));
+                OffsetRecords.forEach(batch, (key, value) -> sources.add(new OffsetSource(key.group(), key.topic())));
             }
             return false;
         });
-        return new OffsetOwners(owners);
+        return new OffsetOwners(OffsetSource.owners(broker.view(), sources), sources);
     }
 }

@@ -9,8 +9,8 @@ import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.WeakHashMap;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -52,10 +52,12 @@ final class OffsetAdmission {
         if (coordinator < 0 || admitted.contains(request) || !mayWrite(broker, request, commit.transactionalId())) {
             return false;
         }
+        Set<OffsetSource> sources = sources(view, commit);
         broker.network()
                 .call(
                         new Address.Broker(coordinator),
-                        new Admission.AdmitOffsets(commit.transactionalId(), owners(view, commit)),
+                        new Admission.AdmitOffsets(
+                                commit.transactionalId(), OffsetSource.owners(view, sources), sources),
                         CALL_LIMIT)
                 .whenCompleteAsync(
                         (answer, failure) -> {
@@ -80,13 +82,13 @@ final class OffsetAdmission {
         return link.topics().equals(NameFilter.ALL) && view.hasGroup(link, group);
     }
 
-    private static Set<String> owners(LinkView view, TxnOffsetCommitRequestData commit) {
-        Set<String> owners = new TreeSet<>();
+    private static Set<OffsetSource> sources(LinkView view, TxnOffsetCommitRequestData commit) {
+        Set<OffsetSource> sources = new HashSet<>();
         for (TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic topic : commit.topics()) {
             TopicImage byId = topic.name().isEmpty() ? view.image().topics().getTopic(topic.topicId()) : null;
-            owners.add(owner(view, commit.groupId(), byId == null ? topic.name() : byId.name()));
+            sources.add(new OffsetSource(commit.groupId(), byId == null ? topic.name() : byId.name()));
         }
-        return owners;
+        return sources;
     }
 
     /** An offset crosses over only if one link covers both its topic and its group. */

@@ -31,7 +31,7 @@ public final class OpenOffsetLinks {
                                         CALL_LIMIT))
                         .toList())
                 .thenApply(answers -> answers.stream()
-                        .flatMap(answer -> answer.owners().stream())
+                        .flatMap(answer -> answer.ownersIn(broker.view()).stream())
                         .map(Admission.owner(link)::equals)
                         .collect(Collectors.toSet()));
     }
