@@ -31,7 +31,7 @@ the next flip. So a cluster that writes another link prefers its own entry to a 
 models one ID with two links that lag apart, take-backs and missed coordinators, and catches two weakened rules. A million seeds of each
 version gave no untrue answer.
 
-The model has no compaction, no producer that goes on under its old ID, and no ID that moves between links. It takes no point
+The model has no compaction, and no producer that goes on under its old ID. It takes no point
 from a writer with an unsettled coordinator, which a real standby can do while that coordinator's shadow is offline. It
 accepts that a closed entry which crosses another failover admits any producer ID.
 

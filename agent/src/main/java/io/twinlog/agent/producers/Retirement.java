@@ -45,7 +45,13 @@ final class Retirement {
                         entry -> entry.belongsTo(link, broker.view()) && !hasRecordsElsewhere(entry))
                 .forEach(split -> OrphanedOffsets.abort(
                         broker, link, split.partitions(), split.id().producerId()));
-        shard.replace(shard.entries().stream().map(Entry::name).toList(), (name, present) -> retired(shard, present));
+        boolean altered = link.state().whole() && !RetiredLogs.isLost(broker, link, shard.index);
+        boolean shared = broker.links().stream().anyMatch(other -> other.state().inOffice());
+        shard.replace(
+                shard.entries().stream().map(Entry::name).toList(),
+                (name, present) -> altered && present != null && present.id().outlastsAlter(shared)
+                        ? null
+                        : retired(shard, present));
         if (staleEpochs.getOrDefault(shard.index, -1) == shard.epoch()) {
             throw shard.reload(shard.epoch() + 1);
         }

@@ -33,15 +33,16 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
             return id.isAheadOf(ours);
         }
         if (theirs.used() && own.link().equals(theirs.link())) {
-            return true;
+            // Once set aside there, the ID may have gone on here with a topic that has changed links.
+            return id.mark() == null || !ours.isAheadOf(id);
         }
         Judge wrote = others.stream()
                 .filter(other -> other.link().equals(theirs.link()))
                 .findFirst()
                 .orElse(null);
         if (wrote != null && wrote.stage() != Stage.STANDBY) {
-            // That link's promotion settles it, and the ID may have been used here since.
-            return false;
+            // The ID may have been used here since that link's promotion, but a coordinator may also have missed that.
+            return id.isAheadOf(ours);
         }
         if (wrote != null && wrote.blind() && isLossy()) {
             return id.isAheadOf(ours);

@@ -142,6 +142,15 @@ public record TransactionalId(
         return (interruption == null ? this : closed(interruption)).with(new Marking(linkTag, interruption));
     }
 
+    /**
+     * Whether a standby that joins again after a change of its link, and so has written none of it since, leaves this as it is.
+     *
+     * @param shared whether it writes another link
+     */
+    public boolean outlastsAlter(boolean shared) {
+        return isIdle() && (mark != null || shared);
+    }
+
     /** Only to its own producer ID, or a client could end another's transactions. */
     public boolean canRestore(long clientId, short clientEpoch) {
         return interruption() != null && clientId == producerId && clientEpoch >= 0 && clientEpoch < LAST_CLIENT_EPOCH;

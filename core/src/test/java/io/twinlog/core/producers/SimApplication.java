@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * lost, handovers are taken back, and coordinators miss promotions. It throws at the first untrue answer.
  */
 final class SimApplication {
-    private static final UUID PAY = new UUID(0, 2);
-    private static final UUID LOGS = new UUID(0, 4);
     private static final int STEPS = 60;
 
     private static final class Instance {
@@ -52,12 +50,20 @@ final class SimApplication {
     int shutOut;
     /** Off, to show that the model notices. */
     boolean heedsLineages = true;
+    /** Whether links are altered too. */
+    boolean alters;
+    /** On, to show that the model notices. */
+    boolean marksAtEachAlter;
 
     private final Random random;
     private final boolean perTransaction;
     private final UnaryOperator<Succession> weaken;
     private final List<SimCoordinator> clusters = List.of(new SimCoordinator(), new SimCoordinator());
     private final List<Instance> zombies = new ArrayList<>();
+    /** The link that the application writes, and the other. */
+    private UUID pay = new UUID(0, 2);
+
+    private UUID logs = new UUID(0, 4);
     private @Nullable Instance live;
     private long nextProducerId;
     private boolean ended;
@@ -70,8 +76,8 @@ final class SimApplication {
         this.weaken = weaken;
         clusters.get(0).peer = clusters.get(1);
         clusters.get(1).peer = clusters.get(0);
-        for (UUID link : List.of(PAY, LOGS)) {
-            SimCoordinator first = clusters.get(link.equals(PAY) ? 0 : random.nextInt(2));
+        for (UUID link : List.of(pay, logs)) {
+            SimCoordinator first = clusters.get(link.equals(pay) ? 0 : random.nextInt(2));
             first.side(link).writes = true;
             first.peer.side(link).stage = Stage.STANDBY;
         }
@@ -79,14 +85,16 @@ final class SimApplication {
 
     void run() {
         for (int step = 0; step < STEPS && !ended; step++) {
-            UUID link = random.nextBoolean() ? PAY : LOGS;
-            switch (random.nextInt(12)) {
+            UUID link = random.nextBoolean() ? pay : logs;
+            switch (random.nextInt(alters ? 14 : 12)) {
                 case 0 -> start();
                 case 1, 2, 3, 4 -> work();
                 case 5, 6 -> mirror(link);
                 case 7 -> switchOver(link);
                 case 8 -> failOver(link);
                 case 9 -> rejoin(link);
+                case 12 -> alter(link);
+                case 13 -> move();
                 default -> clusters.forEach(cluster -> settleLate(cluster, link));
             }
             clusters.forEach(SimCoordinator::restart);
@@ -99,7 +107,7 @@ final class SimApplication {
     }
 
     private void start() {
-        SimCoordinator writer = writer(PAY);
+        SimCoordinator writer = writer(pay);
         TransactionalId entry = writer.entry();
         if (writer.holds()) {
             return;
@@ -123,30 +131,30 @@ final class SimApplication {
     }
 
     private void renew(Instance instance) {
-        TransactionalId old = writer(PAY).entry();
+        TransactionalId old = writer(pay).entry();
         instance.previousId = old == null ? -1 : old.producerId();
         instance.producerId = nextProducerId++;
         instance.epoch = 0;
         if (old != null) {
-            writer(PAY).lineages.takeOver(old, instance.producerId);
+            writer(pay).lineages.takeOver(old, instance.producerId);
         }
         write(instance, State.EMPTY, 0);
-        instance.renewalRow = writer(PAY).log.size();
+        instance.renewalRow = writer(pay).log.size();
         instance.unknown = false;
     }
 
     private void write(Instance instance, State state, int epoch) {
-        writer(PAY)
+        writer(pay)
                 .store(
                         new TransactionalId(
                                 instance.producerId, instance.previousId, (short) epoch, state, perTransaction, null),
-                        PAY);
+                        pay);
     }
 
     /** The live instance's next request. */
     private void work() {
         Instance me = live;
-        SimCoordinator writer = writer(PAY);
+        SimCoordinator writer = writer(pay);
         if (me == null || writer.holds()) {
             return;
         }
@@ -214,13 +222,13 @@ final class SimApplication {
     private Standing standing(TransactionalId entry, Instance asking) {
         boolean earlier = !entry.knows(asking.producerId)
                 && heedsLineages
-                && writer(PAY).lineages.hasFenced(entry, asking.producerId);
+                && writer(pay).lineages.hasFenced(entry, asking.producerId);
         return earlier ? Standing.FENCED : entry.standing(asking.producerId, asking.epoch);
     }
 
     private void checkZombies() {
-        TransactionalId entry = writer(PAY).entry();
-        for (Instance zombie : ended || writer(PAY).holds() ? List.<Instance>of() : zombies) {
+        TransactionalId entry = writer(pay).entry();
+        for (Instance zombie : ended || writer(pay).holds() ? List.<Instance>of() : zombies) {
             require(entry != null, "an instance is forgotten");
             Interruption cut = Objects.requireNonNull(entry).interruption();
             boolean same = entry.producerId() == zombie.producerId;
@@ -236,7 +244,7 @@ final class SimApplication {
         SimCoordinator writer = writer(link);
         Side standby = writer.peer.side(link);
         // A point needs the writer's coordinators, which settle within a second of loading.
-        if (standby.stage == Stage.STANDBY && !writer.side(PAY).owed && !writer.side(LOGS).owed) {
+        if (standby.stage == Stage.STANDBY && !writer.side(pay).owed && !writer.side(logs).owed) {
             standby.copied = writer.log.size();
             standby.point = standby.blind || random.nextBoolean() ? standby.copied : standby.point;
             standby.blind = false;
@@ -247,13 +255,13 @@ final class SimApplication {
     private void switchOver(UUID link) {
         SimCoordinator old = writer(link);
         Side next = old.peer.side(link);
-        if (next.stage != Stage.STANDBY || next.blind || old.side(PAY).owed || old.side(LOGS).owed) {
+        if (next.stage != Stage.STANDBY || next.blind || old.side(pay).owed || old.side(logs).owed) {
             return;
         }
         next.copied = old.log.size();
         next.point = next.copied;
         old.side(link).writes = false;
-        if (link.equals(PAY)) {
+        if (link.equals(pay)) {
             cut(Integer.MAX_VALUE, Integer.MAX_VALUE, false);
         }
         promote(old.peer, link, Stage.SWITCHED_OVER);
@@ -268,11 +276,11 @@ final class SimApplication {
         if (next.stage != Stage.STANDBY || (next.blind && old.side(link).stage == Stage.FAILED_OVER)) {
             return;
         }
-        if (link.equals(PAY)) {
+        if (link.equals(pay)) {
             cut(next.blind ? 0 : next.copied, next.blind ? 0 : next.point, true);
         }
         old.side(link).writes = false;
-        logsFailedOver |= link.equals(LOGS);
+        logsFailedOver |= link.equals(logs);
         old.side(link).owed = false;
         old.side(link).stage = null;
         promote(old.peer, link, Stage.FAILED_OVER);
@@ -281,7 +289,7 @@ final class SimApplication {
     private void cut(int copied, int point, boolean aborts) {
         Instance me = live;
         if (me == null) {
-            ended = !zombies.isEmpty() || !writer(PAY).log.isEmpty();
+            ended = !zombies.isEmpty() || !writer(pay).log.isEmpty();
             return;
         }
         if (me.startRow > copied) {
@@ -319,7 +327,7 @@ final class SimApplication {
         if (!side.owed) {
             return;
         }
-        UUID other = link.equals(PAY) ? LOGS : PAY;
+        UUID other = link.equals(pay) ? logs : pay;
         if (side.stage == Stage.FAILED_OVER && cluster.side(other).stage == Stage.SWITCHED_OVER) {
             settleLate(cluster, other);
         }
@@ -331,11 +339,40 @@ final class SimApplication {
         side.owed = false;
     }
 
+    /** The standby joins again. */
+    private boolean alter(UUID link) {
+        SimCoordinator standby = writer(link).peer;
+        boolean follows = standby.side(link).stage == Stage.STANDBY
+                && clusters.stream().noneMatch(cluster -> cluster.side(pay).owed || cluster.side(logs).owed);
+        if (follows) {
+            TransactionalId entry = standby.entry();
+            boolean shared = standby.side(link.equals(pay) ? logs : pay).writes;
+            if (marksAtEachAlter || (entry != null && !entry.outlastsAlter(shared))) {
+                standby.retire(link);
+            }
+            standby.side(link).blind = true;
+            mirror(link);
+            note("alter " + name(link));
+        }
+        return follows;
+    }
+
+    /** The application's topics go to the other link, between two transactions. */
+    private void move() {
+        if (writer(pay) == writer(logs) && (live == null || !live.begun) && alter(pay) && alter(logs)) {
+            UUID left = pay;
+            pay = logs;
+            logs = left;
+            logsFailedOver = true;
+            note("move");
+        }
+    }
+
     private void rejoin(UUID link) {
         SimCoordinator old = writer(link).peer;
         Side side = old.side(link);
         if (side.stage != Stage.STANDBY) {
-            settleLate(old, link.equals(PAY) ? LOGS : PAY);
+            settleLate(old, link.equals(pay) ? logs : pay);
             old.retire(link);
             side.stage = Stage.STANDBY;
             side.blind = true;
@@ -343,12 +380,12 @@ final class SimApplication {
         }
     }
 
-    private static String name(UUID link) {
-        return link.equals(PAY) ? "pay" : "logs";
+    private String name(UUID link) {
+        return link.equals(pay) ? "pay" : "logs";
     }
 
     private void note(String step) {
-        trace.add(step + " | pay at " + clusters.indexOf(writer(PAY)) + ", logs at " + clusters.indexOf(writer(LOGS))
+        trace.add(step + " | pay at " + clusters.indexOf(writer(pay)) + ", logs at " + clusters.indexOf(writer(logs))
                 + "\n    " + clusters.get(0).entry() + "\n    "
                 + clusters.get(1).entry());
     }

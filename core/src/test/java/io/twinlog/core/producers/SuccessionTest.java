@@ -74,6 +74,22 @@ class SuccessionTest {
                 .containsExactly("a fenced instance can go on");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAlterMustNotSetAsideAnotherLinksIds(boolean perTransaction) {
+        assertThat(brokenByAlters(perTransaction, false)).isEmpty();
+        assertThat(brokenByAlters(perTransaction, true)).isNotEmpty();
+    }
+
+    private static Set<String> brokenByAlters(boolean perTransaction, boolean marksAll) {
+        return broken(seed -> {
+            SimApplication run = new SimApplication(seed, perTransaction, rules -> rules);
+            run.alters = true;
+            run.marksAtEachAlter = marksAll;
+            return run;
+        });
+    }
+
     private static Set<String> broken(boolean perTransaction, UnaryOperator<Succession> weaken) {
         return broken(seed -> new SimApplication(seed, perTransaction, weaken));
     }
