@@ -99,10 +99,14 @@ final class SharedProducers {
     private Producers list(ListSharedProducers call) {
         metadata.reach(call.metadataOffset());
         forgetClosed();
-        return new Producers(connections.values().stream()
+        return new Producers(names());
+    }
+
+    List<String> names() {
+        return connections.values().stream()
                 .flatMap(Optional::stream)
                 .distinct()
-                .toList());
+                .toList();
     }
 
     private boolean note(Request request) {

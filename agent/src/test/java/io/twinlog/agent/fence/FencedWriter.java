@@ -22,11 +22,18 @@ import java.util.Map;
 import java.util.UUID;
 import kafka.cluster.Partition;
 import kafka.network.RequestChannel;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -37,25 +44,26 @@ import org.apache.kafka.network.Request;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** A link's writer with the real fence, and with a lease that the test decides. */
-final class FencedWriter {
+public final class FencedWriter {
     static final String FOLLOWING = "FOLLOWING";
-    static final String DIRECT = "DIRECT";
+    public static final String DIRECT = "DIRECT";
     static final UUID LINK = UUID.randomUUID();
 
-    final TestBroker node;
+    public final TestBroker node;
     private final LinkSpec spec;
 
     /** What clients were sent. */
     final List<AbstractResponse> answers = new ArrayList<>();
 
-    final RequestChannel channel = new RequestChannel(1, Time.SYSTEM, null) {
+    public final RequestChannel channel = new RequestChannel(1, Time.SYSTEM, null) {
         @Override
         public void sendResponse(Request request, AbstractResponse response) {
             answers.add(BrokerHooks.response(this, request, response));
         }
     };
 
-    FencedWriter(Path folder, NameFilter topics, Map<String, TransactionMetadata> transactions) throws IOException {
+    public FencedWriter(Path folder, NameFilter topics, Map<String, TransactionMetadata> transactions)
+            throws IOException {
         node = new TestBroker(folder, Map.of());
         node.run(channel, transactions);
         NameFilter all = NameFilter.ALL;
@@ -86,6 +94,18 @@ final class FencedWriter {
 
     void lease(Leases leases) {
         node.broker.provide(Leases.class, leases);
+    }
+
+    /** An idempotent producer's first batch. */
+    public static Request produce(long producerId) {
+        var batch = MemoryRecords.withIdempotentRecords(
+                Compression.NONE, producerId, (short) 0, 0, new SimpleRecord(new byte[1]));
+        ProduceRequestData data = new ProduceRequestData().setAcks((short) 1);
+        data.topicData()
+                .add(new TopicProduceData()
+                        .setName(TestBroker.PARTITION.topic())
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
+        return request(DIRECT, new ProduceRequest(data, (short) 12));
     }
 
     static Request request(String listener, AbstractRequest body) {
