@@ -1,6 +1,6 @@
 # Connections kept the old login after a rotation
 
-IDs: op2-2, bperm-2
+IDs: op2-2, bperm-2, op3-6
 State: fixed
 Found by: a model testing the operator's tools
 
@@ -17,6 +17,8 @@ A connection keeps the login with which it was made. A refusal is an ordinary an
 Each connection notes the version of its settings and key store. It is given up once a later version has worked at every broker of the other cluster that is up, with the rights to mirror (`Credentials`, `FreshConnections`).
 
 At first any answer counted as proof. A model testing that fix stopped mirroring with a login that lacked its ACLs (bperm-2).
+
+It also missed a secret that changed behind `peer.config.providers`, since it compared the placeholders (op3-6). What each new connection resolves now counts too.
 
 To close connections at the change itself would have stopped mirroring for a mistyped password. To close them at a refusal would have left a pause.
 

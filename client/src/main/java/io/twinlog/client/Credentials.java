@@ -30,16 +30,35 @@ public record Credentials(long version, AtomicLong confirmed) {
     /** Numbers a dialer's settings as they change. */
     static final class Versions {
         private List<?> last = List.of();
+        private List<?> lastResolved = List.of();
         private Credentials current = new Credentials(0, new AtomicLong(1));
 
         synchronized Credentials of(Map<?, ?> settings) {
-            Object keyStore = settings.get(SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG);
-            List<?> now = List.of(settings, keyStore == null ? 0L : new File(keyStore.toString()).lastModified());
+            List<?> now = state(settings);
             if (!now.equals(last)) {
                 last = now;
-                current = new Credentials(current.version + 1, current.confirmed);
+                lastResolved = List.of();
+                advance();
             }
             return current;
+        }
+
+        /** What config providers made of the settings. They may be slow, so only a new connection asks them. */
+        synchronized void resolved(Map<?, ?> settings) {
+            List<?> now = state(settings);
+            if (!lastResolved.isEmpty() && !now.equals(lastResolved)) {
+                advance();
+            }
+            lastResolved = now;
+        }
+
+        private void advance() {
+            current = new Credentials(current.version + 1, current.confirmed);
+        }
+
+        private static List<?> state(Map<?, ?> settings) {
+            Object keyStore = settings.get(SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG);
+            return List.of(settings, keyStore == null ? 0L : new File(keyStore.toString()).lastModified());
         }
     }
 }

@@ -36,6 +36,7 @@ public interface Dialer {
                 all.putIfAbsent(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, "unused:1");
                 AdminClientConfig config = new AdminClientConfig(all, false) {};
                 checkLogin(config);
+                versions.resolved(config.originals());
                 return new KeptLogin(
                         ClientUtils.createChannelBuilder(config, Time.SYSTEM, new LogContext()), lastClosed);
             }

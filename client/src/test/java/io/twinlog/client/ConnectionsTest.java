@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.call.NoAnswer;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.UnsupportedCallbackException;
+import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -20,6 +23,7 @@ import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerTokenCallback;
 import org.apache.kafka.common.security.oauthbearer.internals.unsecured.OAuthBearerUnsecuredLoginCallbackHandler;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConnectionsTest {
     private static final Duration LIMIT = Duration.ofSeconds(10);
@@ -54,6 +58,33 @@ class ConnectionsTest {
 
             connections.dialer().credentials().confirm();
             ask(connections, broker);
+            ask(connections, broker);
+
+            assertThat(broker.accepted).hasSize(2);
+        }
+    }
+
+    @Test
+    void givesUpAConnectionOnceAProvidersNewSecretHasWorked(@TempDir Path dir) throws Exception {
+        Path secret = Files.writeString(dir.resolve("secret"), "password=first");
+        Dialer dialer = Dialer.of(() -> Map.of(
+                "config.providers",
+                "file",
+                "config.providers.file.class",
+                FileConfigProvider.class.getName(),
+                "ssl.key.password",
+                "${file:" + secret + ":password}"));
+        try (FakeBroker broker = new FakeBroker();
+                Connections connections = new Connections(dialer, Duration.ofMinutes(1))) {
+            ask(connections, broker);
+            dialer.channelBuilder().close();
+            assertThat(dialer.credentials().areOnTrial()).isFalse();
+
+            Files.writeString(secret, "password=second");
+            dialer.channelBuilder().close();
+            ask(connections, broker);
+            assertThat(broker.accepted).hasSize(1);
+            dialer.credentials().confirm();
             ask(connections, broker);
 
             assertThat(broker.accepted).hasSize(2);
