@@ -42,6 +42,17 @@ def delete(servers, topic, offset):
     return codes[-1] == 0
 
 
+def abort(payer):
+    return payer.end(False)
+
+
+def renew(payer):
+    """Asks for a new identity, as a Java 3 producer does after an abortable error, and forgets it."""
+    name = bytes([len(payer.name) + 1]) + payer.name.encode()
+    body = b"\0" + name + struct.pack(">iqh", 600_000, payer.producer_id, payer.epoch) + b"\0"
+    return payer.coordinate(22, 4, body, 5)
+
+
 class Worker(Wire):
     """The only member of the Connect group `workers`."""
 
@@ -73,6 +84,10 @@ def check():
         flink, leader = Payer(east, "sink-0-1", 1, "sink"), Payer(east, "connect-cluster-workers", 2, "configs")
         flink.software = "apache-kafka-java"
         flink.begin()
+        closings = {Payer(east, "sink-1-1", 1, "sink"): abort, Payer(east, "sink-2-1", 1, "sink"): renew}
+        for closing in closings:
+            closing.software = flink.software
+            closing.begin()
         p.settle()
         until(lambda: committed(p.west, "payroll", THROUGH) == 3, "the offsets on the standby")
         held = Wire(west, 777)
@@ -107,6 +122,11 @@ def check():
         answers = [flink.end(True) for _ in range(2)]
         if answers != [OTHER_PRODUCER_ID, FENCED]:
             wrong.append(f"an older Flink's repeated commit gets {answers}")
+        for closing, close in closings.items():
+            closing.move(west)
+            answers = [closing.end(True), close(closing), closing.end(True)]
+            if answers != [OTHER_PRODUCER_ID, 0, FENCED]:
+                wrong.append(f"an older Flink's commit, its {close.__name__} and its repeated commit get {answers}")
 
         worker = Worker(west)
         worker.join()

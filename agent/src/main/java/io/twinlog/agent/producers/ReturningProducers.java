@@ -62,7 +62,7 @@ final class ReturningProducers {
     /** Those that have aborted, with the links' generations at the time. After another flip they must abort again. */
     private final Recent<Identity, List<Integer>> aborted = new Recent<>(MAX_REMEMBERED);
 
-    /** Those whose commit was refused, until they abort. */
+    /** Those whose commit was refused. Java before 4.0 then gives that identity up, unless it is Flink's. */
     private final Recent<Identity, Boolean> refused = new Recent<>(MAX_REMEMBERED);
 
     /** By transactional ID, the producer ID that was given back. The lost records may hold later epochs of it. */
@@ -246,7 +246,6 @@ final class ReturningProducers {
         if (end.committed()) {
             return fail(request, givesIdentity ? Errors.TRANSACTION_ABORTABLE : refuseCommit(request, asked));
         }
-        refused.remove(Identity.of(asked));
         connect.aborted(request, asked.id());
         if (givesIdentity) {
             // Only a producer's start carries its timeout, and a shorter one than it asked for would end it.
@@ -258,7 +257,7 @@ final class ReturningProducers {
     }
 
     /**
-     * Flink repeats a commit at each restart and never aborts it. It gives up on "fenced", and on the error of other
+     * Flink repeats a commit at each restart, although its closing may have aborted it. It gives up on "fenced", and on the error of other
      * libraries, but would restart for ever on that of Java before 4.0.
      */
     private Errors refuseCommit(Request request, TransactionRequest asked) {
@@ -383,7 +382,7 @@ final class ReturningProducers {
         }
     }
 
-    /** For a client that does not hold the producer ID of an entry in use. Kafka judges all but two of them. */
+    /** For a client that does not hold the producer ID of an entry in use. Kafka judges all but those that meet a renewal. */
     private boolean receiveAfterRenewal(Request request, TransactionRequest asked, Entry entry) {
         if (renewing.containsKey(Identity.of(asked)) && isAuthorized(request, asked)) {
             return fail(request, Errors.CONCURRENT_TRANSACTIONS);
@@ -401,11 +400,16 @@ final class ReturningProducers {
         if (last.isOutrankedBy(asked.producerId(), asked.producerEpoch(), entry.id())) {
             return mustAbort(request, asked, entry);
         }
-        boolean renews = request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID
-                || (request.body().data() instanceof EndTxnRequestData end && !end.committed());
-        return renews
-                && last.isRepeatedBy(asked.producerId(), asked.producerEpoch(), entry.id())
-                && give(request, last.newId(), last.newEpoch());
+        if (!last.isRepeatedBy(asked.producerId(), asked.producerEpoch(), entry.id())) {
+            return false;
+        }
+        if (request.body().data() instanceof EndTxnRequestData end) {
+            // As in refuseCommit, for a closing that got as far as the renewal.
+            return end.committed()
+                    ? fail(request, AbortableErrors.fenced(request))
+                    : give(request, last.newId(), last.newEpoch());
+        }
+        return request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID && give(request, last.newId(), last.newEpoch());
     }
 
     private boolean isAuthorized(Request request, TransactionRequest asked) {
