@@ -9,7 +9,7 @@ Found by: a model reading the code of groups
 | Lead | On this tree |
 |---|---|
 | `Following.copy` takes a half-read shadow for whole during a rejoin | Staged, and [fixed](half-copied-offsets-shadow.md#the-same-on-an-old-writer) |
-| A librdkafka member reads out of order once | Its check now waits for it |
+| A librdkafka member reads out of order once | Staged with classic heartbeats 60 s apart, and fixed |
 | A `latest` group whose start had not crossed | [Still so](members-without-offsets.md) |
 | A restarted pipeline waited 103 s for an old member after `--abort-open-transactions` | Staged in six switchovers with four Java pipelines that close at an error. Of 24 restarts, 12 waited 47 to 50 s, and none longer. The member had sent its leave to the old coordinator, and Java does not repeat that. On stock Kafka 4.4.0, a successor waited 45 s when the coordinator had just moved, and 0.2 s when it had not. The further 56 s of heartbeats did not show again |
 | kafka-python's commits seemed to stop after a switchover | Did not show in six switchovers. Four consumers, with automatic and with explicit commits, each committed on the new writer within 6 s |

@@ -1,6 +1,7 @@
 ## Cause
 
 Kafka stores a classic group's members only when a rebalance ends, and the fence keeps that from happening. So the new writer has the last complete generation, and waits a session for the member that left.
+On stock Kafka 4.4.0, a member waited 45 s too when its coordinator restarted in such a rebalance.
 
 ## Fix
 

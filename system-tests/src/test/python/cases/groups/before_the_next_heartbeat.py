@@ -37,7 +37,7 @@ def check():
         members = {
             group: Java(p, group, "Retrier", p.clients, group) for group in ("seeks", "asks", "retries", "pauses")
         }
-        settings = {"group.protocol": "consumer", "auto.offset.reset": "earliest"}
+        settings = {"heartbeat.interval.ms": 60000, "session.timeout.ms": 180000, "auto.offset.reset": "earliest"}
         write(p.east, "queue", named("old", 0, 5))
         behind = Polling(p.clients, "behind", lambda c: c.subscribe(["queue"]), "kept", **settings)
         seeker = Polling(p.clients, "seeker", lambda c: c.subscribe(["t"]), "busy", **settings)

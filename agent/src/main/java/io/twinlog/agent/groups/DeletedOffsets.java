@@ -5,6 +5,9 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.records.Batches;
 import io.twinlog.agent.records.LogTail;
 import io.twinlog.core.Futures;
+import io.twinlog.core.beat.BeatCalls.RecallKeptUntil;
+import io.twinlog.core.beat.BeatCalls.Source;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.DeletedTopics.GroupOffset;
 import io.twinlog.core.call.DeletedTopics.Kept;
@@ -20,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -36,6 +40,11 @@ import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
  * commits behind their tombstones, until that segment has been rolled and compacted.
  */
 public final class DeletedOffsets {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** How long the writer's coordinators may take to remove a deleted topic's offsets. */
+    private static final long REMOVAL_MS = 1000;
+
     private final Broker broker;
 
     /** To any broker, best the leader of that partition of the shadow. */
@@ -58,6 +67,7 @@ public final class DeletedOffsets {
         Link link = broker.view().chosen(call.link());
         Map<String, List<Kept>> byName = call.topics().stream().collect(Collectors.groupingBy(Kept::topic));
         Map<UUID, LastOffsets> found = new HashMap<>();
+        Set<UUID> arrived = arrived(link, call.topics());
         LogTail tail = new LogTail(broker, Shadow.OFFSETS.topic(link.spec()), call.coordinator());
         LogTail.Chunk chunk;
         do {
@@ -76,10 +86,22 @@ public final class DeletedOffsets {
         Map<UUID, List<GroupOffset>> offsets = new HashMap<>();
         found.forEach((id, last) -> offsets.put(
                 id,
-                last.offsets().stream()
+                last.offsets(arrived.contains(id)).stream()
                         .filter(offset -> Coordinator.owns(broker.view(), link.spec(), offset.group()))
                         .toList()));
         return new Collected(offsets);
+    }
+
+    /** The copies whose deletion, with the removals that follow it, is in the shadow by now. */
+    private Set<UUID> arrived(Link link, List<Kept> topics) {
+        var question = new RecallKeptUntil(new Source(link.name(), link.spec().id(), link.generation()));
+        Long keptUntilMs = broker.network()
+                .await(new Address.Broker(broker.brokerId()), question, TIMEOUT)
+                .wallMs();
+        return topics.stream()
+                .filter(kept -> keptUntilMs != null && keptUntilMs > kept.deletedMs() + REMOVAL_MS)
+                .map(Kept::id)
+                .collect(Collectors.toSet());
     }
 
     private static void read(
@@ -107,7 +129,8 @@ public final class DeletedOffsets {
                 last.committed(
                         new GroupOffset(key.group(), coordinator, key.partition(), commit.offset(), commit.metadata()),
                         record.offset(),
-                        batch.isTransactional() ? batch.producerId() : -1);
+                        batch.isTransactional() ? batch.producerId() : -1,
+                        !unnamed);
             }
         }
     }

@@ -7,22 +7,45 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** The offsets that groups had on a topic before Kafka removed them with it, from one partition of an offsets log. */
+/**
+ * The offsets that groups had on a topic before Kafka removed them with it, from one partition of an offsets log. A commit
+ * without a topic ID may be for a later topic of that name, until a removal follows it.
+ */
 public final class LastOffsets {
     /** An offset that was removed so long before the topic was removed for a reason of its own. */
     private static final long APART_MS = TimeUnit.MINUTES.toMillis(1);
 
     private record Key(String group, int partition) {}
 
-    private record Written(GroupOffset offset, long place) {}
+    private record Written(GroupOffset offset, long place, boolean sure) {
+        Key key() {
+            return new Key(offset.group(), offset.partition());
+        }
+
+        Written confirmed() {
+            return new Written(offset, place, true);
+        }
+
+        Written later(Written other) {
+            return other.place > place ? other : this;
+        }
+
+        Written lower(Written other) {
+            return other.offset.offset() < offset.offset() ? other : this;
+        }
+    }
 
     private final Map<Key, Written> last = new HashMap<>();
+    private final Map<Key, Written> unsure = new HashMap<>();
     private final Map<Key, Long> removedMs = new HashMap<>();
     private final Map<Long, List<Written>> open = new HashMap<>();
 
-    /** @param producerId negative outside a transaction */
-    public void committed(GroupOffset offset, long place, long producerId) {
-        Written written = new Written(offset, place);
+    /**
+     * @param producerId negative outside a transaction
+     * @param named whether it has the topic's ID
+     */
+    public void committed(GroupOffset offset, long place, long producerId, boolean named) {
+        Written written = new Written(offset, place, named);
         if (producerId < 0) {
             put(written);
         } else {
@@ -38,20 +61,32 @@ public final class LastOffsets {
     }
 
     public void removed(String group, int partition, long timeMs) {
-        removedMs.putIfAbsent(new Key(group, partition), timeMs);
+        Key key = new Key(group, partition);
+        Written written = unsure.remove(key);
+        if (written != null) {
+            put(written.confirmed());
+        }
+        open.values().forEach(all -> all.replaceAll(each -> each.key().equals(key) ? each.confirmed() : each));
+        removedMs.putIfAbsent(key, timeMs);
     }
 
     private void put(Written written) {
-        Key key = new Key(written.offset().group(), written.offset().partition());
-        last.merge(key, written, (old, next) -> next.place() > old.place() ? next : old);
-        removedMs.remove(key);
+        (written.sure() ? last : unsure).merge(written.key(), written, Written::later);
+        if (written.sure()) {
+            removedMs.remove(written.key());
+        }
     }
 
-    public List<GroupOffset> offsets() {
+    /** @param pastDeletion whether the log is known to reach past the topic's deletion, and so to have its removals */
+    public List<GroupOffset> offsets(boolean pastDeletion) {
         long deletedMs = removedMs.values().stream().max(Long::compare).orElse(0L);
-        return last.entrySet().stream()
-                .filter(each -> deletedMs - removedMs.getOrDefault(each.getKey(), deletedMs) < APART_MS)
-                .map(each -> each.getValue().offset())
-                .toList();
+        Map<Key, Written> chosen = new HashMap<>(last);
+        chosen.keySet().removeIf(key -> deletedMs - removedMs.getOrDefault(key, deletedMs) >= APART_MS);
+        if (!pastDeletion) {
+            // With a removal between them, either may be this topic's. The lower skips nothing.
+            unsure.forEach((key, written) ->
+                    chosen.merge(key, written, removedMs.containsKey(key) ? Written::lower : Written::later));
+        }
+        return chosen.values().stream().map(Written::offset).toList();
     }
 }

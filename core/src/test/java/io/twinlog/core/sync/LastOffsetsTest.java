@@ -10,21 +10,52 @@ class LastOffsetsTest {
 
     @Test
     void theTopicsDeletionRemovesNoOffsetButAnEarlierRemovalStands() {
-        last.committed(offset("gone", 1), 0, -1);
-        last.committed(offset("billing", 5), 1, -1);
+        last.committed(offset("gone", 1), 0, -1, true);
+        last.committed(offset("billing", 5), 1, -1, true);
         last.removed("gone", 0, 1_000);
         last.removed("billing", 0, 600_000);
-        assertThat(last.offsets()).containsExactly(offset("billing", 5));
+        assertThat(last.offsets(true)).containsExactly(offset("billing", 5));
     }
 
     @Test
     void onlyTransactionsThatCommittedCount() {
-        last.committed(offset("billing", 5), 0, 7);
+        last.committed(offset("billing", 5), 0, 7, true);
         last.transactionEnded(7, true);
-        last.committed(offset("billing", 6), 2, 7);
+        last.committed(offset("billing", 6), 2, 7, true);
         last.transactionEnded(7, false);
-        last.committed(offset("billing", 8), 4, 7);
-        assertThat(last.offsets()).containsExactly(offset("billing", 5));
+        last.committed(offset("billing", 8), 4, 7, true);
+        assertThat(last.offsets(true)).containsExactly(offset("billing", 5));
+    }
+
+    @Test
+    void aCommitWithoutAnIdAfterTheDeletionIsTheSuccessors() {
+        last.committed(offset("billing", 20), 0, 7, false);
+        last.transactionEnded(7, true);
+        last.removed("billing", 0, 1_000);
+        last.committed(offset("billing", 80), 3, 7, false);
+        last.transactionEnded(7, true);
+        assertThat(last.offsets(false)).containsExactly(offset("billing", 20));
+
+        last.committed(offset("billing", 5), 5, -1, false);
+        last.committed(offset("newcomer", 80), 6, -1, false);
+        assertThat(last.offsets(true)).containsExactly(offset("billing", 20));
+    }
+
+    @Test
+    void itCountsWhileTheDeletionsRemovalsMayNotHaveArrived() {
+        last.committed(offset("billing", 5), 0, -1, true);
+        last.committed(offset("billing", 20), 1, -1, false);
+        assertThat(last.offsets(false)).containsExactly(offset("billing", 20));
+    }
+
+    /** An open bug: see journal/bugs/restored-with-a-successors-offsets.md. */
+    @Test
+    void aSuccessorThatWasDeletedTooStillPassesForTheTopic() {
+        last.committed(offset("billing", 20), 0, -1, false);
+        last.removed("billing", 0, 1_000);
+        last.committed(offset("billing", 80), 2, -1, false);
+        last.removed("billing", 0, 2_000);
+        assertThat(last.offsets(true)).containsExactly(offset("billing", 80));
     }
 
     private static GroupOffset offset(String group, long offset) {
