@@ -233,9 +233,14 @@ final class LinkStore {
         if (current == null) {
             deleted.checkIsNew(next, commit.controllerEpoch(), epoch());
         }
-        if (current == null || !current.spec().topics().equals(next.spec().topics())) {
-            LinkRules.checkOverlap(
-                    next.spec(), log.links(), log.quorum().topics().keySet());
+        if (next.equals(current)) {
+            return;
+        }
+        LinkRules.checkNames(current, next, log.links(), log.quorum().topics().keySet());
+        for (LinkSpec wanted : LinkRules.newClaims(current, next)) {
+            Epochs.checkNoneAbove(log.quorum(), new Link(wanted, next.state()));
+        }
+        if (current != null && !current.spec().topics().equals(next.spec().topics())) {
             Epochs.checkNoneAbove(log.quorum(), next);
         }
     }

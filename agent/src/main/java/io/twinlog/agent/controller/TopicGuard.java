@@ -39,7 +39,8 @@ public final class TopicGuard {
     Optional<ApiError> create(String topic) {
         return check(() -> {
             List<String> covering = log.links().stream()
-                    .filter(link -> link.spec().coversTopic(topic))
+                    .filter(link -> link.spec().coversTopic(topic)
+                            || link.claims().stream().anyMatch(claim -> claim.coversTopic(topic)))
                     .map(Link::name)
                     .toList();
             return covering.size() > 1

@@ -25,6 +25,7 @@ final class Draft {
     private @Nullable Change change;
     private boolean whole;
     private @Nullable UUID hold;
+    private @Nullable LinkSpec claim;
 
     Draft(Link from, Phase... allowed) {
         if (!List.of(allowed).contains(from.phase())) {
@@ -39,6 +40,7 @@ final class Draft {
         agreement = from.state().agreement();
         order = from.state().order();
         change = from.state().change();
+        claim = from.state().claim();
         whole = phase == Phase.FOLLOWING || from.state().whole();
     }
 
@@ -62,6 +64,12 @@ final class Draft {
     /** It lasts only until the next transition. */
     Draft hold(UUID next) {
         hold = next;
+        return this;
+    }
+
+    /** It lasts for this generation and revision, in which the writer stores only one change. */
+    Draft claim(LinkSpec next) {
+        claim = next;
         return this;
     }
 
@@ -107,6 +115,8 @@ final class Draft {
 
     Transitions.Move because(String reason) {
         long version = from.state().version() + 1;
+        boolean undecided = generation == from.generation()
+                && agreement.revision() == from.state().agreement().revision();
         LinkState state = new LinkState(
                 version,
                 phase,
@@ -117,7 +127,8 @@ final class Draft {
                 order,
                 change,
                 whole && phase == Phase.REJOINING,
-                hold);
+                hold,
+                undecided ? claim : null);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

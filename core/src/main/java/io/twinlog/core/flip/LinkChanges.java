@@ -147,6 +147,7 @@ final class LinkChanges {
                 .thenCompose(requested ->
                         site.await(() -> !site.sees(link.spec().id(), state -> state.change() != null), Site.LONG))
                 .thenApply(ended -> {
+                    Alteration.checkNotRefused(site, link);
                     if (!site.sees(
                             link.spec().id(),
                             state -> state.agreement().revision()

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
@@ -36,6 +37,9 @@ final class Pilot {
     private final PauseWatch pauses;
     private @Nullable Job job;
     private @Nullable FinalPoint finalPoint;
+    /** Why the controller will not store what the news calls for, if it will not. */
+    private @Nullable String refused;
+
     private boolean reacting;
     private boolean flushing;
 
@@ -52,6 +56,9 @@ final class Pilot {
 
     @Nullable
     String activity() {
+        if (refused != null) {
+            return "following the writer's change (" + refused + ")";
+        }
         return job == null ? null : Optional.ofNullable(job.activity()).orElse(job.withheld);
     }
 
@@ -101,6 +108,7 @@ final class Pilot {
 
     private void start(Link link) {
         stop();
+        refused = null;
         Job next = new Job(site, link, contacts, times.of(link.state().order()));
         job = next;
         completedFuture(next).thenCompose(this::run).exceptionally(failure -> {
@@ -152,6 +160,7 @@ final class Pilot {
                     : Map.of();
             site.commit(move, event).whenComplete((stored, failure) -> {
                 reacting = false;
+                refused = failure != null && Futures.cause(failure) instanceof Refusal ? Words.cause(failure) : null;
                 if (failure == null) {
                     onNews();
                 }

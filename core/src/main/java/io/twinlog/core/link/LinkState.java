@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param change what the writer has yet to agree with the standby; on the other side, what it is cutting its copies for
  * @param whole whether a standby that is joining again has followed this generation, and still holds what it did then
  * @param hold names a standby's pause in granting leases, in which it decides whether to fail over by itself
+ * @param claim the settings that a standby has agreed to, until it hears how the writer's change ended
  */
 public record LinkState(
         long version,
@@ -26,7 +27,8 @@ public record LinkState(
         @Nullable Order order,
         @Nullable Change change,
         boolean whole,
-        @Nullable UUID hold) {
+        @Nullable UUID hold,
+        @Nullable LinkSpec claim) {
     public LinkState(
             long version,
             Phase phase,
@@ -36,7 +38,7 @@ public record LinkState(
             Agreement agreement,
             @Nullable Order order,
             @Nullable Change change) {
-        this(version, phase, generation, term, arming, agreement, order, change, false, null);
+        this(version, phase, generation, term, arming, agreement, order, change, false, null, null);
     }
 
     /** A link at rest. */

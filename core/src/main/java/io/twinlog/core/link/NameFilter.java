@@ -25,6 +25,12 @@ public record NameFilter(List<String> include, List<String> exclude) {
         return any(include, name) && !any(exclude, name);
     }
 
+    /** Whether the patterns' text alone shows that the other selects every name that this does. */
+    public boolean isWithin(NameFilter other) {
+        return (other.include.contains(".*") || other.include.containsAll(include))
+                && exclude.containsAll(other.exclude);
+    }
+
     private static boolean any(List<String> patterns, String name) {
         for (String pattern : patterns) {
             if (pattern.equals(".*") || compile(pattern).matches(name)) {

@@ -13,16 +13,64 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What makes a link impossible. Each check throws a {@link Refusal}. */
 public final class LinkRules {
     private LinkRules() {}
 
     /**
+     * The controller's rule for a link's next state. Names are checked when they are first claimed, while a refusal can
+     * still end the change, and again when they become the link's, since topics are created meanwhile.
+     */
+    public static void checkNames(
+            @Nullable Link current, Link next, Collection<Link> links, Collection<String> topics) {
+        for (LinkSpec wanted : newClaims(current, next)) {
+            checkOverlap(wanted, next.spec().peerClusterId(), links, topics);
+            checkUnclaimed(wanted, links, topics);
+        }
+        if (current != null && !current.spec().topics().equals(next.spec().topics())) {
+            checkOverlap(next.spec(), links, topics);
+        }
+    }
+
+    /** The settings with more topics or groups that a link's next state is the first to ask for. */
+    public static List<LinkSpec> newClaims(@Nullable Link current, Link next) {
+        return current == null
+                ? List.of(next.spec())
+                : next.claims().stream()
+                        .filter(claim -> !current.claims().contains(claim))
+                        .filter(claim -> !claim.topics().isWithin(current.spec().topics())
+                                || !claim.groups().isWithin(current.spec().groups()))
+                        .toList();
+    }
+
+    private static void checkUnclaimed(LinkSpec spec, Collection<Link> links, Collection<String> topics) {
+        for (Link other : links) {
+            if (!other.spec().id().equals(spec.id())
+                    && other.claims().stream().anyMatch(claim -> overlap(spec, claim, topics))) {
+                throw new Refusal("Link " + other.name() + " is being given some of the same topics or groups;"
+                        + " exclude them, or try again when 'twinlog status' shows that its change has ended.");
+            }
+        }
+    }
+
+    private static boolean overlap(LinkSpec one, LinkSpec other, Collection<String> topics) {
+        return overlap(one.topics(), other.topics())
+                || overlap(one.groups(), other.groups())
+                || topics.stream().anyMatch(topic -> one.coversTopic(topic) && other.coversTopic(topic));
+    }
+
+    /**
      * No topic or group may belong to two links. Whether two patterns overlap is only known for the names at hand, so
      * the controller also refuses a new topic that two links would cover.
      */
     public static void checkOverlap(LinkSpec spec, Collection<Link> links, Collection<String> topics) {
+        checkOverlap(spec, spec.peerClusterId(), links, topics);
+    }
+
+    /** @param peer is apart, since a standby's claims are in its writer's terms */
+    private static void checkOverlap(LinkSpec spec, String peer, Collection<Link> links, Collection<String> topics) {
         for (Link other : links) {
             if (other.spec().id().equals(spec.id())) {
                 continue;
@@ -35,7 +83,7 @@ public final class LinkRules {
                     .filter(spec::coversTopic)
                     .filter(other.spec()::coversTopic)
                     .toList();
-            if (!both.isEmpty() && !other.spec().peerClusterId().equals(spec.peerClusterId())) {
+            if (!both.isEmpty() && !other.spec().peerClusterId().equals(peer)) {
                 throw new Refusal(
                         "Link " + other.name() + " already joins " + Names.some(both) + " to cluster "
                                 + other.spec().peerClusterId()

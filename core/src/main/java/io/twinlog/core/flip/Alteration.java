@@ -1,0 +1,135 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.Change;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.SpecChanges;
+import io.twinlog.core.store.Json;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Ends a stored change of settings, once the standby cannot be promoted: it is applied or withdrawn. A link gains names
+ * only when both clusters' controllers hold its claim to them, and a controller takes no two claims to one name.
+ */
+final class Alteration {
+    /** The attachment that tells the waiting command, whichever driver serves it. */
+    record Refused(int generation, int revision, String reason) {
+        static final String KEY = "refused-change";
+    }
+
+    private final Job job;
+    private final Site site;
+    private final Link link;
+    private final Change change;
+
+    Alteration(Job job, Change change) {
+        this.job = job;
+        this.site = job.site;
+        this.link = job.link;
+        this.change = change;
+    }
+
+    CompletableFuture<Link> run() {
+        job.doing("agreeing the change with the standby");
+        return job.retry(() -> (gainsNames(link, change) ? askStandby() : completedFuture(Done.DONE))
+                .thenCompose(agreed -> site.commit(
+                        Transitions.applyChange(link, change), Logbook.note(site, link, "link-altered", summary())))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Refusal
+                        ? withdraw(Futures.message(failure))
+                        : failedFuture(failure)));
+    }
+
+    static boolean gainsNames(Link link, Change change) {
+        return !change.spec().topics().isWithin(link.spec().topics())
+                || !change.spec().groups().isWithin(link.spec().groups());
+    }
+
+    private CompletableFuture<Done> askStandby() {
+        int protocol = site.cluster.protocolWithPeer(link);
+        if (protocol > 0 && protocol < ProtocolVersion.FOURTH) {
+            return withoutClaim();
+        }
+        return job.call(Address.peer(link.spec()), new DriverCalls.ClaimNames(link), Site.LONG)
+                .exceptionallyCompose(failure -> {
+                    if (Futures.cause(failure) instanceof Unsupported) {
+                        return withoutClaim();
+                    }
+                    return failedFuture(
+                            job.contacts.peerLine.fails()
+                                    ? new Refusal("The standby stopped answering; try again when it is back.")
+                                    : failure);
+                });
+    }
+
+    /** An earlier release stores no claim. This cluster's controller still decides among the links that it writes. */
+    private CompletableFuture<Done> withoutClaim() {
+        return site.cluster.links().stream()
+                .filter(other -> !other.state().inOffice())
+                .findFirst()
+                .<CompletableFuture<Done>>map(other -> failedFuture(new Refusal("Link " + other.name()
+                        + " has another writer, and a release before 0.3.1 could give it the same names;"
+                        + " finish the upgrade first.")))
+                .orElseGet(() -> completedFuture(Done.DONE));
+    }
+
+    private String summary() {
+        return SpecChanges.summary(link.spec(), change.spec(), change.orderedBy());
+    }
+
+    private CompletableFuture<Link> withdraw(String reason) {
+        Map<String, String> attachments = new HashMap<>(Logbook.note(
+                site, link, "alter-refused", "A change by " + change.orderedBy() + " was refused: " + reason));
+        attachments.put(
+                Refused.KEY,
+                Json.write(
+                        new Refused(link.generation(), link.state().agreement().revision(), reason)));
+        return site.commit(Transitions.withdrawChange(link), attachments);
+    }
+
+    /** @param before the link as it was when the change was asked for */
+    static void checkNotRefused(Site site, Link before) {
+        site.cluster
+                .attachment(before.name(), Refused.KEY, Refused.class)
+                .filter(refused -> refused.generation() == before.generation()
+                        && refused.revision() == before.state().agreement().revision())
+                .ifPresent(refused -> {
+                    throw new Refusal("Link '" + before.name() + "' was not changed. " + refused.reason());
+                });
+    }
+
+    /** On the standby. A call that comes late finds a later revision, or leaves a claim that the next one ends. */
+    static CompletableFuture<Done> claim(Site site, Link standby, Link writer) {
+        Change change = Objects.requireNonNull(writer.state().change());
+        return site.await(
+                        () -> site.sees(standby.spec().id(), own -> mayClaim(own, writer.state())),
+                        Site.LONG.dividedBy(3))
+                .thenCompose(waited -> {
+                    Link own = site.link(standby.spec().id())
+                            .filter(now -> mayClaim(now.state(), writer.state()))
+                            .orElseThrow(() -> new Refusal(
+                                    "The standby has not taken the link's last change; see 'twinlog status' there."));
+                    return site.commit(Transitions.claim(own, change));
+                })
+                .thenApply(stored -> Done.DONE);
+    }
+
+    static boolean mayClaim(LinkState standby, LinkState writer) {
+        return standby.phase().mirrors()
+                && !standby.releasing()
+                && !standby.takingBack()
+                && standby.generation() == writer.generation()
+                && standby.agreement().revision() == writer.agreement().revision();
+    }
+}
