@@ -1,12 +1,12 @@
 # One failed disk blocked the quarantine commands
 
-IDs: none
+IDs: op3-5
 State: fixed
-Found by: a model reading the code of the quarantine
+Found by: a model testing the operator's tools
 
 ## How it showed
 
-Seen only in the code. A broker with a log directory that cannot be listed never stored a held range, even from another disk. It was asked for good, and the commands wait for held ranges.
+A broker with a log directory that cannot be listed never stored a held range, even from another disk. It was asked for good, and the commands wait for held ranges.
 
 ## Cause
 

@@ -2,7 +2,8 @@
 
 1. A topic had grown, so the rejoin copies it again. Nothing is unknown, and version 1 transactions can be replayed.
 2. The old writer had deleted records that never crossed, among them half of a transaction, which no replay may write,
-   those of a topic that never crossed, and the start of a transaction that was open at the cut.
+   those of a topic that never crossed, and the start of a transaction that was open at the cut. The new writer deletes
+   one such topic, and takes a retry in another below the first offset that is left.
 3. The old writer comes back from a backup that ends below the writer's log start.
 """
 
@@ -20,12 +21,13 @@ from books import (
     fail_over,
     lost,
     replay,
+    send,
     settle,
     stop_mirroring,
     transact,
     values,
 )
-from lib import QUIET, admin, main, named, need, pair, until, write
+from lib import QUIET, admin, main, named, need, pair, patiently, until, write
 
 
 def check():
@@ -40,7 +42,8 @@ def check():
 
         create(p, "audit", settings={"segment.ms": "500"})
         create(p, "pay")
-        create(p, "debits")
+        for topic in ("debits", "dropped", "retried"):
+            create(p, topic)
         write(p.east, "audit", named("a", 0, 10))
         settle(p, "west")
         stop_mirroring(p, "east")
@@ -65,6 +68,11 @@ def check():
         until(lambda: os.path.getsize(copy), "the debit on the standby")
         settle(p, "east")
         stop_mirroring(p, "west")
+        retry = {"value": "again", "timestamp": int(time.time() * 1000)}
+        for topic in ("dropped", "retried"):
+            write(p.west, topic, named("d", 0, 5))
+            delete_records(p.west, topic)
+        send(p.west, "retried", [retry])
         delete_records(p.west, "debits")
         slow.produce("pay", "credit")
         slow.commit_transaction(60)
@@ -84,9 +92,15 @@ def check():
         until(lambda: not os.path.exists(segment), "the segment's deletion", 30)
         p.act("stop", "west")
         p.command("failover", p.east)
+        east = admin(p.east)
+        send(p.east, "retried", [retry])
+        patiently(lambda: east.delete_topics(["dropped"])["dropped"].result(30))
         come_back(p, "west")
-        expect("deleted records", "east", 4, "had deleted or compacted records that never crossed (in 2 partitions")
+        report = lost(p, "east")[1]
+        expect("deleted records", "east", 4, "had deleted or compacted records that never crossed (in 4 partitions")
         expect("a deleted start", "east", 4, "before the cut of debits-0")
+        if report["resent"] != 1:
+            wrong.append(f"a retry below what is left: lost gives {brief(report)}")
         done = replay(p, "west", "east", "--topic", "pay", "--transactions", "committed")
         if done != (1, {"replayed": 1, "not_whole": 2}):
             wrong.append(f"half of a transaction: the replay gives {done}")

@@ -180,6 +180,15 @@ class ConnectionsIT {
         }
     }
 
+    @Test
+    @Order(3)
+    void commandsFindThatWriterToo() {
+        await().atMost(Duration.ofMinutes(2))
+                .ignoreExceptions()
+                .until(() -> sandbox.twinlog(WEST, "verify").path("identical").asBoolean());
+        assertThat(sandbox.twinlog(WEST, "lost").path("complete").asBoolean()).isTrue();
+    }
+
     private static long write(KafkaProducer<String, String> producer) throws Exception {
         return producer.send(new ProducerRecord<>(PAYMENTS.topic(), "debit"))
                 .get()
