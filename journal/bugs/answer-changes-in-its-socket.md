@@ -17,12 +17,14 @@ Kafka hands the socket the file's own pages, and a truncation fills the rest of 
 A direct write takes a page out of the file's cache, and leaves it to the sockets that hold it. So before a rejoin truncates a log, `SentPages` writes the block at the cut
 again, unchanged, with `O_DIRECT`. [The earlier options](../answers-on-their-way.md) all copied answers or segments.
 
-It is left out where the file system has no direct writes, and where the cut lies in the last block of a segment that is not the active one. A standby's follower can still get
+It does so once Kafka has removed the later segments, since only a log's last segment may end in zeros after a crash.
+
+It is left out where the file system has no direct writes. Only a new file would help there, which means copying up to a segment for each replica. A standby's follower can still get
 such an answer at a cut, and fetches again.
 
 ## Test
 
-The case `unread_answer`, which was an expected failure before. `SentPagesTest` expects the zeros where there is no direct write. A reader's checksum finds them, so it gets an error and no wrong record.
+The case `unread_answer`, with a cut in an active and in a rolled segment. `SentPagesTest` expects the zeros where there is no direct write. A reader's checksum finds them, so it gets an error and no wrong record.
 
 ## Cost
 

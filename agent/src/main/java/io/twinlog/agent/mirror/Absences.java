@@ -104,6 +104,17 @@ final class Absences {
                 logs -> new Note(0, logs, true));
     }
 
+    /** Blocks until each follower of these leaders that is out of sync has a note to start from nothing. */
+    void emptyAbsent(Link link, List<Leader> leaders) {
+        Map<Leader, List<Integer>> absent = new HashMap<>();
+        leaders.forEach(leader -> absent.put(
+                leader,
+                leader.absentFollowers().stream()
+                        .filter(follower -> of(follower, leader.id()).stream().noneMatch(Note::emptied))
+                        .toList()));
+        noteEmptied(link, absent);
+    }
+
     /** Blocks until every follower has a note: one that is in sync now may be dead, and never truncate. */
     void noteTruncated(Link link, Map<Leader, Past> sources) {
         Map<Leader, List<Integer>> followers = new HashMap<>();

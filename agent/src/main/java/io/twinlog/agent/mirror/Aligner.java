@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -99,9 +100,11 @@ final class Aligner {
     private void align(Link link, Sources sources, Map<Copy, Sources.Route> routes) {
         Map<Copy, Long> starts =
                 routes.keySet().stream().collect(Collectors.toMap(copy -> copy, copy -> copy.leader.highestStart()));
+        AtomicBoolean restored = new AtomicBoolean();
         SourceLogs.Described described = sources.describe(routes, copy -> copy.leader, writers -> {
             boolean suspected = broker.service(Restores.class).suspects(link, writers);
             if (suspected) {
+                restored.set(true);
                 routes.keySet().forEach(copy -> copy.holdStart(link));
             }
             return suspected;
@@ -135,7 +138,7 @@ final class Aligner {
                             cleanedBelow,
                             source.log().lineage().eras()),
                     Objects.requireNonNull(starts.get(copy)));
-            if (awaitsFollowers(plan)) {
+            if (awaitsFollowers(plan, restored.get())) {
                 copy.postpone(null);
             } else {
                 (plan.changesLog() ? changes : aligned).add(plan);
@@ -148,13 +151,19 @@ final class Aligner {
                         Stream.concat(aligned.stream(), changes.stream().filter(plan -> !drops(plan)))
                                 .map(plan -> plan.copy().sharedId()));
         broker.service(Mirror.class).marks.note(link, aligned);
+        if (restored.get()) {
+            distrustAbsent(link, aligned);
+        }
         attach(link, compared(link, described, aligned));
+        holdIfRestored(link, described, changes);
+        if (restored.get()) {
+            distrustAbsent(link, changes);
+        }
         change(link, described, changes);
         owner.wake();
     }
 
     private void change(Link link, SourceLogs.Described described, List<Plan> changes) {
-        holdIfRestored(link, described, changes);
         Map<Plan, List<AbortedTransaction>> undone = new ConcurrentHashMap<>();
         changes.removeIf(Aligner::awaitsCauses);
         List<Plan> saved = inParallel(
@@ -214,14 +223,22 @@ final class Aligner {
         }
     }
 
+    /** An absent replica may hold more than its leader, under epochs that a restored writer uses again. Nothing would show that. */
+    private void distrustAbsent(Link link, List<Plan> plans) {
+        broker.service(Mirror.class)
+                .absences
+                .emptyAbsent(
+                        link, plans.stream().map(plan -> plan.copy().leader).toList());
+    }
+
     /** Followers go by epochs and offsets, and so notice some truncations only while their leader's log is still short. */
-    private boolean awaitsFollowers(Plan plan) {
+    private boolean awaitsFollowers(Plan plan, boolean restored) {
         Leader leader = plan.copy().leader;
         if (leader.followersReach(0)) {
             reusingEpochs.remove(leader.id());
             return false;
         }
-        return plan.passesGap() || reusingEpochs.contains(leader.id());
+        return restored || plan.passesGap() || reusingEpochs.contains(leader.id());
     }
 
     /** What the writer had deleted before the link was made is no gap. */

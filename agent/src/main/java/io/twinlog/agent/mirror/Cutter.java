@@ -145,7 +145,9 @@ final class Cutter {
 
     private CompletableFuture<Optional<Suffix>> cut(Link link, Leader leader) {
         // A wait for the quarantine must not hold up the partitions that drop nothing, so those use other threads.
-        return CompletableFuture.supplyAsync(() -> refills.replaced.needed(link, leader), inspections)
+        return CompletableFuture.supplyAsync(
+                        () -> refills.replaced.needed(link, leader).filter(kept -> wouldOpen(link, leader, kept)),
+                        inspections)
                 .thenCompose(kept -> kept.isEmpty()
                         ? CompletableFuture.<Void>completedFuture(null)
                         : CompletableFuture.runAsync(
@@ -170,6 +172,11 @@ final class Cutter {
                 });
     }
 
+    /** Putting back a copy that stays closed would only destroy the newer one, which another replica may hold whole. */
+    private boolean wouldOpen(Link link, Leader leader, ReplacedCopies.Kept kept) {
+        return acceptsLoss(link, leader) || marks.isHeld(link, leader, kept.start(), kept.end());
+    }
+
     /** The range to drop, which may be empty. */
     private Suffix findCut(Link link, Leader leader) {
         // Waits out an append that began before the link stopped mirroring.
@@ -181,7 +188,9 @@ final class Cutter {
             return leader.range(lineage.end(), lineage.end());
         }
         shortfall(link, leader, lineage).ifPresent(reason -> {
-            if (!acceptsLoss(link, leader)) {
+            // The order may have come since this attempt looked for an earlier copy.
+            if (!acceptsLoss(link, leader)
+                    || refills.replaced.needed(link, leader).isPresent()) {
                 throw new IllegalStateException(reason);
             }
             LOG.warn("{} is opened although {}", leader.name(), reason);
@@ -241,9 +250,15 @@ final class Cutter {
                             : "it is only part of a new copy, and lacks records that the old one had");
         }
         // A log that lost covered records would tear transactions.
-        return marks.isHeld(link, leader)
-                ? Optional.empty()
-                : Optional.of("it ends at " + lineage.end() + ", short of the recovery point");
+        if (!marks.isHeld(link, leader)) {
+            return Optional.of("it ends at " + lineage.end() + ", short of the recovery point");
+        }
+        return broker.service(Mirror.class)
+                .added
+                .mayTearWith(link, leader)
+                .map(other ->
+                        "its topic was joining the link, and its transactions may be torn, since the first copy of "
+                                + other + " had not ended");
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
@@ -336,7 +351,7 @@ final class Cutter {
             Lineage lineage = Logs.lineage(leader.log());
             ReplacedCopies.Kept replaced = refills.replaced.needed(link, leader).orElse(null);
             if (replaced != null) {
-                if (acceptsLoss(link, leader) || marks.isHeld(link, leader, replaced.start(), replaced.end())) {
+                if (wouldOpen(link, leader, replaced)) {
                     positions.put(leader.id(), replaced.end());
                 }
                 continue;

@@ -28,7 +28,7 @@ final class DroppedSuffixes {
     static final String PREFIX = "dropped.";
 
     /** Those of {@link PastSuffixes}. The first is stored even if it is empty. */
-    private static final String PAST = PREFIX + "past.";
+    static final String PAST = PREFIX + "past.";
 
     private final Broker broker;
 

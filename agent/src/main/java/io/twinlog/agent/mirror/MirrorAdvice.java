@@ -95,6 +95,13 @@ final class MirrorAdvice {
         }
     }
 
+    static final class TruncateSegment {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.This LogSegment segment, @Advice.Argument(0) long offset) {
+            MirrorHooks.beforeSegmentTruncation(segment, offset);
+        }
+    }
+
     static final class TruncateFollower {
         @Advice.OnMethodExit
         static void exit(

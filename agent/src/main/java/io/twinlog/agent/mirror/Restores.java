@@ -210,6 +210,7 @@ public final class Restores {
             Map<String, String> changes = new HashMap<>(known.at(Acceptance.Stage.COMPARING));
             Stream.of(StoredPoint.KEY_PREFIX, SafeOffsets.KEY, LostMarks.PREFIX, DroppedSuffixes.PREFIX)
                     .flatMap(prefix -> names(view, link, prefix))
+                    .filter(name -> !name.startsWith(DroppedSuffixes.PAST))
                     .forEach(name -> changes.put(name, ""));
             Attachments.store(broker, link, AcceptedRestore.rejoin(link), changes);
         } else if (known.stage() == Acceptance.Stage.COMPARING && link.phase() == Phase.FOLLOWING) {

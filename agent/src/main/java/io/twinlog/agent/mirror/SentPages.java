@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.internals.log.LogSegment;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -18,29 +18,34 @@ import org.slf4j.LoggerFactory;
  * block at the cut is first written again as it is.
  */
 final class SentPages {
+    private static final ThreadLocal<Boolean> EXPECTED = ThreadLocal.withInitial(() -> false);
+
     private SentPages() {}
 
-    /** Comes just before a truncation to the offset, with no append in between. */
-    static void detach(UnifiedLog log, long offset) {
+    /** As this thread begins to truncate a log: whether that may reach into an answer. */
+    static void expect(boolean sent) {
+        EXPECTED.set(sent);
+    }
+
+    /** Comes under the log's lock, once Kafka has removed the later segments. */
+    static void detach(LogSegment segment, long offset) {
         try {
-            // The lock keeps the cleaner from swapping the file.
-            synchronized (Internals.lock(log)) {
-                for (var segment : log.logSegments(offset, offset + 1)) {
-                    FileRecords.LogOffsetPosition cut = segment.translateOffset(offset);
-                    if (cut != null && cut.position > 0) {
-                        rewrite(segment.log().file().toPath(), cut.position, segment == log.activeSegment());
-                    }
-                }
+            FileRecords.LogOffsetPosition cut = EXPECTED.get() ? segment.translateOffset(offset) : null;
+            if (cut != null && cut.position > 0) {
+                rewrite(segment.log().file().toPath(), cut.position);
             }
         } catch (IOException | UnsupportedOperationException e) {
             // The truncation is needed all the same, and some file systems have no direct writes.
             LoggerFactory.getLogger(SentPages.class)
-                    .info("Unread answers from {} may end in zeros: {}", log.topicPartition(), e.toString());
+                    .info(
+                            "Unread answers from {} may end in zeros: {}",
+                            segment.log().file(),
+                            e.toString());
         }
     }
 
-    /** A last block is filled up with zeros, which after a crash Kafka removes only from the active segment. */
-    static void rewrite(Path segment, long position, boolean active) throws IOException {
+    /** A last block is filled up with zeros, which after a crash Kafka removes from a log's last segment. */
+    static void rewrite(Path segment, long position) throws IOException {
         int size = (int) Files.getFileStore(segment).getBlockSize();
         long start = position - position % size;
         ByteBuffer block =
@@ -48,9 +53,7 @@ final class SentPages {
         try (FileChannel cached = FileChannel.open(segment);
                 FileChannel direct = FileChannel.open(segment, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
             Utils.readFully(cached, block, start);
-            if (active || !block.hasRemaining()) {
-                direct.write(block.rewind(), start);
-            }
+            direct.write(block.rewind(), start);
         }
     }
 }

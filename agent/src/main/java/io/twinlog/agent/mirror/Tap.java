@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.core.Futures;
+import java.time.Duration;
 import java.util.Iterator;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -16,10 +17,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Two taps are equal only if they are the same.
  */
 final class Tap {
+    /** Less than the writer's compaction ever waits for a standby. */
+    private static final Duration LONG_SILENCE = Duration.ofMinutes(30);
+
     private final Copy copy;
     private final Feed feed;
     private final Sources.Route route;
     private final SourceLogs.SourceLog source;
+    private volatile long answeredNanos = System.nanoTime();
 
     Tap(Copy copy, Feed feed, Sources.Route route, SourceLogs.SourceLog source) {
         this.copy = copy;
@@ -29,7 +34,9 @@ final class Tap {
     }
 
     Tap through(Feed other) {
-        return new Tap(copy, other, route, source);
+        Tap moved = new Tap(copy, other, route, source);
+        moved.answeredNanos = answeredNanos;
+        return moved;
     }
 
     Copy copy() {
@@ -93,6 +100,7 @@ final class Tap {
         long base = -1;
         long next = copy.leader.log().logEndOffset();
         boolean whole = true;
+        boolean stale = wasSilentForLong();
         Iterator<? extends RecordBatch> batches = records.batches().iterator();
         RecordBatch following = batches.hasNext() ? batches.next() : null;
         while (following != null) {
@@ -102,6 +110,7 @@ final class Tap {
             // before it reads up to the latest one, so a batch that follows on is sound beyond it too.
             if ((batch.lastOffset() >= highWatermark && batch.baseOffset() != next)
                     || (following != null && !BatchHeaders.inOrder(batch, following))
+                    || (stale && Logs.holeEnd(batch) > next)
                     || copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
                 whole = false;
                 break;
@@ -119,6 +128,13 @@ final class Tap {
             next = batch.nextOffset();
         }
         return (to == from || appendChunk(records.slice(from, to - from), next)) && whole;
+    }
+
+    /** The writer may then have stopped waiting and compacted again, so a gap need not be one that the alignment saw. */
+    private boolean wasSilentForLong() {
+        long before = answeredNanos;
+        answeredNanos = System.nanoTime();
+        return answeredNanos - before > LONG_SILENCE.toNanos();
     }
 
     private boolean appendChunk(MemoryRecords chunk, long next) {

@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.mirror.Acceptance;
+import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.Futures;
 import io.twinlog.core.beat.BeatFollower;
 import io.twinlog.core.beat.KeptUntil;
@@ -136,7 +137,8 @@ final class StandbyPoints {
 
     private KeptUntil keptUntil(Link link) {
         Following now = following.get(link.spec().id());
-        if (now != null && now.beats.hasShrunk()) {
+        if ((now != null && now.beats.hasShrunk())
+                || broker.service(Mirror.class).copiesAddedTopic(link)) {
             return KeptUntil.UNKNOWN;
         }
         if (now != null) {
@@ -250,7 +252,7 @@ final class StandbyPoints {
                             "unprotected_topics",
                             false,
                             topics.size() + " topics, such as " + topics.get(0)
-                                    + ", have yet to join the recovery point, so a failover would cut them at their first transaction.",
+                                    + ", have yet to join the recovery point, so a failover would cut them at their first transaction. If a link alter added them, it would keep closed those of its topics that hold transactions.",
                             "Wait for them to catch up."));
         }
     }

@@ -126,6 +126,17 @@ class LogSimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "4020326, ABSENT_REPLICA_OUTLIVES_A_RESTORE",
+        "4039743, SHORT_COPY_IS_PUT_BACK",
+        "4043119, LATER_GAP_PASSES_FOR_AN_OLD_ONE"
+    })
+    void aSeedHoldsOnlyWithItsFix(long seed, SimWeakening weakening) throws Exception {
+        assertThat(run(SimWeakening.NONE, seed)).isEmpty();
+        assertThat(run(weakening, seed)).isPresent();
+    }
+
     /** journal/bugs/after-compaction.md has the schedules. */
     @Test
     void promisesHoldAfterALongOutage() throws Exception {

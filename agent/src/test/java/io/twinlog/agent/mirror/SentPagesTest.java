@@ -22,14 +22,13 @@ class SentPagesTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void knownIssueACutWithoutADirectWriteReachesIntoAnUnreadAnswer(@TempDir Path folder) throws IOException {
-        Path segment = Files.writeString(folder.resolve("rolled.log"), "x".repeat(SIZE));
+        Path segment = Files.writeString(folder.resolve("segment.log"), "x".repeat(SIZE));
         ByteBuffer answer = ByteBuffer.allocate(SIZE);
         Pipe pipe = Pipe.open();
         try (FileChannel file = FileChannel.open(segment, StandardOpenOption.READ, StandardOpenOption.WRITE);
                 Pipe.SinkChannel sink = pipe.sink();
                 Pipe.SourceChannel source = pipe.source()) {
             assertThat(file.transferTo(0, SIZE, sink)).isEqualTo(SIZE);
-            SentPages.rewrite(segment, CUT, false);
             file.truncate(CUT);
             assertThat(source.read(answer)).isEqualTo(SIZE);
         }

@@ -61,6 +61,9 @@ enum SimWeakening {
     COPY_GOES_ON_WITH_ANOTHER_LEADER("CompactedFollowers.mayMissMarker"),
     OLD_TIMESTAMPS_EMPTY_A_REPLICA("CompactedFollowers.isRecent"),
     DELETED_RECORDS_STAY_UNCOMPARED("Aligner.dropDeleted"),
+    ABSENT_REPLICA_OUTLIVES_A_RESTORE("Aligner.distrustAbsent"),
+    LATER_GAP_PASSES_FOR_AN_OLD_ONE("Tap.wasSilentForLong"),
+    SHORT_COPY_IS_PUT_BACK("!Cutter.wouldOpen"),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 
     /** Hooks, and methods that do nothing and answer false or 0. After a '!' they answer true. */

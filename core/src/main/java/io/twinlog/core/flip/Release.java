@@ -50,16 +50,18 @@ final class Release {
     }
 
     private Map<String, String> uncompared() {
+        return Map.of(Uncompared.KEY, added(Uncompared.KEY), Uncompared.UNJOINED, added(Uncompared.UNJOINED));
+    }
+
+    private String added(String key) {
         List<NameFilter> earlier = new ArrayList<>(List.of(link.spec().topics()));
         job.site
                 .cluster
-                .attachment(link.name(), Uncompared.KEY, Uncompared.class)
+                .attachment(link.name(), key, Uncompared.class)
                 .filter(stored -> stored.isFor(link))
                 .ifPresent(stored -> earlier.addAll(stored.earlier()));
-        return Map.of(
-                Uncompared.KEY,
-                Json.write(new Uncompared(
-                        link.generation(), earlier.stream().distinct().toList())));
+        return Json.write(
+                new Uncompared(link.generation(), earlier.stream().distinct().toList()));
     }
 
     /** Every coordinator must do it now, since the cuts go with the link. A broker of an earlier release cannot. */

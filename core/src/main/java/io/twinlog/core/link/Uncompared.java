@@ -13,6 +13,9 @@ public record Uncompared(int generation, List<NameFilter> earlier) {
     /** The name of the attachment. */
     public static final String KEY = "uncompared";
 
+    /** The name of another, which stays until all of those topics are in the recovery point. */
+    public static final String UNJOINED = "unjoined";
+
     /** @param link as a standby, or as the writer that it has become */
     public boolean includes(Link link, String topic) {
         return isFor(link) && !earlier.stream().allMatch(topics -> topics.matches(topic));

@@ -1,0 +1,119 @@
+package io.twinlog.agent.mirror;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Uncompared;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Topics that were added to a link join the recovery point one partition at a time, and nothing says which of them an old
+ * transaction spans. So until all have joined, a failover opens none that holds a transaction.
+ */
+final class AddedTopics {
+    static final Duration EVERY = Duration.ofSeconds(1);
+
+    private static final long FOUND = -1;
+
+    private final Broker broker;
+
+    /** How far each log is known to hold no transaction. */
+    private final Map<UnifiedLog, AtomicLong> plainBelow = Collections.synchronizedMap(new WeakHashMap<>());
+
+    private volatile @Nullable Look last;
+
+    private record Look(LinkView view, Link link, Optional<String> unjoined) {}
+
+    AddedTopics(Broker broker) {
+        this.broker = broker;
+    }
+
+    /** The partition whose first copy this one's transactions may have a part in. */
+    Optional<String> mayTearWith(Link link, Leader leader) {
+        LinkView view = broker.view();
+        return added(view, link)
+                .filter(added -> added.includes(link, leader.name().topic()))
+                .flatMap(added -> unjoined(view, link, added))
+                .filter(other -> !link.state().releasing() && holdsTransaction(leader.log()));
+    }
+
+    boolean isCopying(Link link) {
+        LinkView view = broker.view();
+        return added(view, link).flatMap(added -> unjoined(view, link, added)).isPresent();
+    }
+
+    /** Blocks. Leaders read their logs ahead of a failover, and the driver removes the note once it has served. */
+    void tend(Link link) {
+        LinkView view = broker.view();
+        Uncompared added = added(view, link).orElse(null);
+        if (added == null) {
+            return;
+        }
+        if (!added.isFor(link)
+                || (link.phase() == Phase.FOLLOWING
+                        && unjoined(view, link, added).isEmpty())) {
+            Attachments.store(broker, link, broker.isDriver() ? Map.of(Uncompared.UNJOINED, "") : Map.of());
+        } else if (link.phase().mirrors()) {
+            Leader.of(broker, link).forEach(leader -> mayTearWith(link, leader));
+        }
+    }
+
+    private static Optional<Uncompared> added(LinkView view, Link link) {
+        return view.attachment(link.name(), Uncompared.UNJOINED, Uncompared.class);
+    }
+
+    private Optional<String> unjoined(LinkView view, Link link, Uncompared added) {
+        Look look = last;
+        if (look == null || look.view() != view || !look.link().equals(link)) {
+            look = new Look(view, link, findUnjoined(view, link, added));
+            last = look;
+        }
+        return look.unjoined();
+    }
+
+    private Optional<String> findUnjoined(LinkView view, Link link, Uncompared added) {
+        Cuts cuts = view.cuts(link).orElse(null);
+        for (TopicImage topic : view.topics(link)) {
+            if (!added.includes(link, topic.name())) {
+                continue;
+            }
+            for (int index : topic.partitions().keySet()) {
+                PartitionId id = new PartitionId(LinkView.id(topic.id()), index);
+                boolean wasMirrored = cuts == null
+                        || cuts.pending().contains(id)
+                        || cuts.positions().get(id) != null;
+                if (wasMirrored && broker.service(Coverage.class).marked(link, id) == null) {
+                    return Optional.of(topic.name() + "-" + index);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Producers' states would not do, since they expire. */
+    private boolean holdsTransaction(UnifiedLog log) {
+        AtomicLong below = plainBelow.computeIfAbsent(log, first -> new AtomicLong());
+        synchronized (below) {
+            long end = log.logEndOffset();
+            if (below.get() != FOUND) {
+                Logs.scanWhile(log, below.get() > end ? 0 : below.get(), end, batch -> {
+                    below.set(batch.isTransactional() ? FOUND : batch.nextOffset());
+                    return !batch.isTransactional();
+                });
+            }
+            return below.get() == FOUND;
+        }
+    }
+}

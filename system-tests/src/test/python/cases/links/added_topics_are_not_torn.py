@@ -1,0 +1,66 @@
+"""One `link alter` adds an application's topics, and the region dies while the largest is in its first copy.
+
+Each of its old transactions wrote `debits` (small) and `credits` (large). Neither may open by itself. `orders` has no
+transactions, and `earlier` was added before and has caught up, so those two must. Nothing bounds the age of what is lost.
+"""
+
+import os
+
+from books import values
+from confluent_kafka import Producer
+from lib import QUIET, admin, main, named, need, pair, until, write
+from linking import await_ready, create_topics, link
+from logs import configure, extent, named_in
+
+N = 60
+
+
+def check():
+    with pair("--no-link") as p:
+        link(p, "main", "--topics", "urgent")
+        create_topics(p, "urgent", "earlier", "orders", "debits", "credits")
+        await_ready(p.west, "main")
+        write(p.east, "orders", named("o", 0, N))
+        producer = Producer({"bootstrap.servers": p.east, "transactional.id": "teller", **QUIET})
+        producer.init_transactions(60)
+        for payment in named("o", 0, N):
+            producer.begin_transaction()
+            producer.produce("debits", payment, partition=0)
+            producer.produce("credits", payment, partition=0, headers={"scan": os.urandom(500_000)})
+            producer.commit_transaction(60)
+        producer.begin_transaction()
+        producer.produce("earlier", "e", partition=0)
+        producer.commit_transaction(60)
+
+        def add(topics, unprotected, *more):
+            p.command("link alter", p.east, "--topics", topics, *more)
+
+            def is_copied():
+                status = p.command("status", p.west)
+                return status["promotable"] and status["figures"].get("unprotected_topics") == unprotected
+
+            until(lambda: topics.split("|")[-1] in admin(p.west).list_topics(timeout=30).topics, "the topics", 120)
+            until(is_copied, "the small topics have caught up", 120)
+
+        add("urgent|earlier", 0)
+        until(lambda: values(p.west, "earlier") == ["e"], "the first topic is in the recovery point", 120)
+        add("urgent|earlier|orders|debits|credits", 1, "--throttle", "100KB")
+        until(lambda: len(values(p.west, "debits")) == N, "the debits are in the recovery point", 120)
+        until(lambda: p.command("status", p.west)["figures"]["records_at_risk"], "a credit has arrived", 120)
+        need(extent(p.west, "credits")[1] < 2 * N, "inconclusive: the first copy has ended")
+
+        loss_ms = p.command("status", p.west).get("loss_ms")
+        report, _ = p.fail_over()
+        closed = sorted(report["pending"])
+        need(closed == ["credits-0", "debits-0"], f"half of each transaction is open; the closed ones are {closed}")
+        since = report["loss_window"].get("from_ms")
+        need(loss_ms is None and since is None, f"records of any age are lost, but the bounds are {loss_ms}, {since}")
+        need(values(p.west, "orders") == named("o", 0, N), "the plain topic lacks records")
+        configure(p.west, "debits", {"unclean.leader.election.enable": "true"})
+        write(p.west, "debits", ["after"])
+        until(lambda: named_in(p, p.west, "short") == {"debits"}, "the history says that it was opened by hand")
+        need(values(p.west, "debits") == named("o", 0, N) + ["after"], "the debits are not all there")
+        return "the topics with transactions stayed closed until they were opened by hand"
+
+
+main(check)
