@@ -29,7 +29,7 @@ A disk that is older than a partition's last seven suffixes is cut at the oldest
 
 ## Test
 
-`cases/flips/old_disk_opened_by_hand.py`, and `DroppedSuffixesTest`. A failover's own cut has only the unit test. The notes taken from the history have none.
+`cases/flips/old_disk_opened_by_hand.py`, and `DroppedSuffixesTest`. A failover's own cut and the notes taken from the history have only the unit test.
 
 ## Cost
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.image.TopicsImage;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers where the writer's history leaves the suffixes that copies have dropped, for a disk that comes back with one. */
@@ -104,7 +105,10 @@ final class DroppedSuffixes {
                 .filter(Cuts::lossy)
                 .ifPresent(cuts -> notes.add(cutBy(cuts)));
         if (!past.containsKey(PAST + 0)) {
-            notes.addAll(inHistory(link));
+            Losses.truncations(broker, link).stream()
+                    .filter(event -> event.generation() <= link.generation())
+                    .forEach(event ->
+                            notes.add(droppedIn(event, broker.view().image().topics())));
         }
         List<Positions> layers = PastSuffixes.fold(notes);
         Map<String, String> changes = new LinkedHashMap<>();
@@ -125,22 +129,18 @@ final class DroppedSuffixes {
         return new Positions(ends);
     }
 
-    /** Blocks. Release 0.3.0 left no notes. */
-    private List<Positions> inHistory(Link link) {
-        List<Positions> notes = new ArrayList<>();
-        for (Event event : Losses.truncations(broker, link)) {
-            Map<PartitionId, Position> ends = new HashMap<>();
-            for (Suffix range : event.ranges()) {
-                TopicImage topic = broker.view().image().topics().getTopic(range.topic());
-                if (topic != null && event.generation() <= link.generation()) {
-                    ends.put(
-                            new PartitionId(LinkView.id(topic.id()), range.partition()),
-                            before(event.generation(), range.suffixStart()));
-                }
+    /** Release 0.3.0 left no notes, only these events. */
+    static Positions droppedIn(Event truncation, TopicsImage topics) {
+        Map<PartitionId, Position> ends = new HashMap<>();
+        for (Suffix range : truncation.ranges()) {
+            TopicImage topic = topics.getTopic(range.topic());
+            if (topic != null) {
+                ends.put(
+                        new PartitionId(LinkView.id(topic.id()), range.partition()),
+                        before(truncation.generation(), range.suffixStart()));
             }
-            notes.add(new Positions(ends));
         }
-        return notes;
+        return new Positions(ends);
     }
 
     private static Position before(int generation, long offset) {

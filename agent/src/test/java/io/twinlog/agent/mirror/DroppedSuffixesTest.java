@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
@@ -9,11 +10,16 @@ import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.mirror.Lineage.Era;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.image.TopicsDelta;
+import org.apache.kafka.image.TopicsImage;
 import org.junit.jupiter.api.Test;
 
 class DroppedSuffixesTest {
@@ -39,6 +45,16 @@ class DroppedSuffixesTest {
 
         assertThat(DroppedSuffixes.isStillIn(log(20, epoch(1) + 7), suffix)).isTrue();
         assertThat(DroppedSuffixes.isStillIn(log(20, epoch(2)), suffix)).isFalse();
+    }
+
+    @Test
+    void aRejoinInTheHistoryHoldsForTheGenerationsBeforeIt() {
+        TopicsDelta topics = new TopicsDelta(TopicsImage.EMPTY);
+        topics.replay(new TopicRecord().setName("t").setTopicId(LinkView.kafkaId(ID.topic())));
+        List<Suffix> ranges = List.of(new Suffix("t", 0, 10, 20), new Suffix("deleted", 0, 1, 2));
+        Event rejoin = new Event("truncation-1", 0, "main", 2, "truncation", "", ranges, null);
+
+        assertThat(DroppedSuffixes.droppedIn(rejoin, topics.apply())).isEqualTo(at(10, epoch(2) - 1));
     }
 
     @Test
