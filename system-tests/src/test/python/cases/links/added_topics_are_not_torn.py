@@ -6,8 +6,9 @@ transactions, and `earlier` was added before and has caught up, so those two mus
 
 import os
 
-from books import values
 from confluent_kafka import Producer
+
+from books import values
 from lib import QUIET, admin, main, named, need, pair, until, write
 from linking import await_ready, create_topics, link
 from logs import configure, extent, named_in
@@ -44,6 +45,8 @@ def check():
 
         add("urgent|earlier", 0)
         until(lambda: values(p.west, "earlier") == ["e"], "the first topic is in the recovery point", 120)
+        await_ready(p.west, "main")
+        p.settle()
         add("urgent|earlier|orders|debits|credits", 1, "--throttle", "100KB")
         until(lambda: len(values(p.west, "debits")) == N, "the debits are in the recovery point", 120)
         until(lambda: p.command("status", p.west)["figures"]["records_at_risk"], "a credit has arrived", 120)

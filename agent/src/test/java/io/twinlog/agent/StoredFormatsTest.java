@@ -74,6 +74,7 @@ class StoredFormatsTest {
             entry("unclean", "agent.mirror.UncleanSettings$Stored"),
             entry("inherited", "core.sync.Inheritance"),
             entry("topics-sorted", "agent.sync.LinkSync$Sorted"),
+            entry("unjoined", "core.link.Uncompared"),
             entry("uncompared", "core.link.Uncompared"),
             entry("witnesses", "agent.links.OldBackups$Witnesses"),
             entry("peers", "agent.broker.PeerBrokers$Stored"),
