@@ -23,8 +23,10 @@ A dismissed Java member of the consumer protocol hears of that from its heartbea
 A seek can also follow a listener's own failure, a failed `commitAsync` or an aborted transaction, and the coordinator is not asked first. So each coordinator lists the client IDs and topics of the members
 that it has dismissed, until they join again or their sessions would have run out (`AwayMembers`). A leader refuses their fetches past the cut, with a retriable error (`OldPositions`).
 
-The list is not durable, and is lost if the coordinator moves. Of several Java members with one client ID, the first to join ends the wait for all.
-librdkafka's fetches are not held, since its clients share one ID by default, and a dead member would stop every reader of its topics.
+The list is not durable, and is lost if the coordinator moves.
+At first a member that died with its region held up every consumer of its client ID and topic, for 42 to 129 s (bgrp3-3, found by a model testing the fix).
+Now librdkafka's default ID is never listed, and neither is one that a kept member has, or under which anyone has joined any group. So of several members with one ID, the first to join ends the wait for all.
+librdkafka's fetches are not held.
 
 ## Test
 
@@ -35,4 +37,4 @@ It is expected to fail, as a race, for a librdkafka member that seeks.
 ## Cost
 
 That `commitSync` waits for up to one heartbeat interval, and `commitAsync` fails as retriable meanwhile.
-A Java consumer that has the client ID and topic of a dead member, and does not join its group, waits at the cut for that member's session.
+A consumer that uses `assign()`, with a dead member's own client ID and topic, waits for that member's session unless some member of that ID joins.

@@ -3,14 +3,15 @@ dismissal. One commits, seeks back to its record when that fails, and must read 
 its committed offsets after a newcomer has formed its group again, and must get no fatal error.
 The third seeks back without a commit. A librdkafka member is behind, has fetched past the cut, and checks its position
 meanwhile. They must read in order too. A long heartbeat interval widens the race.
-A fourth Java member pauses its assignment as it hears, and a librdkafka member seeks back. Those are open bugs."""
+A fourth Java member pauses its assignment as it hears, one of librdkafka seeks back, and one that is behind has the default
+client ID. Those are open bugs. Members that die with the writer must hold up no consumer of their names."""
 
 import threading
 from contextlib import suppress
 
 from confluent_kafka import KafkaException, TopicPartition
 
-from lib import Java, main, named, need, pair, say, until, write
+from lib import Java, Short, main, named, need, pair, say, until, write
 from polling import Polling, stored
 
 SETTINGS = (
@@ -30,6 +31,11 @@ def starting(prefix, member):
     return [line for line in member.lines if line.startswith(prefix)]
 
 
+def jumps(member):
+    until(lambda: "new0" in member.seen, "librdkafka reads on", 120)
+    return "kept19" not in member.seen[: member.seen.index("new0")]
+
+
 def check():
     with pair("--combined", *(word for setting in SETTINGS for word in ("--set", setting))) as p:
         p.topics(t=1, other=1, queue=1)
@@ -39,11 +45,23 @@ def check():
         }
         settings = {"heartbeat.interval.ms": 60000, "session.timeout.ms": 180000, "auto.offset.reset": "earliest"}
         write(p.east, "queue", named("old", 0, 5))
-        behind = Polling(p.clients, "behind", lambda c: c.subscribe(["queue"]), "kept", **settings)
+        behind = Polling(
+            p.clients, "behind", lambda c: c.subscribe(["queue"]), "kept", **settings, **{"client.id": "own"}
+        )
+        unnamed = Polling(p.clients, "unnamed", lambda c: c.subscribe(["queue"]), "kept", **settings)
+        namesakes = {}
+        for name in ("rdkafka", "common"):
+            named_so = {"client.id": name}
+            # It knows only the old writer, and so dies with it.
+            Polling(p.east, name, lambda c: c.subscribe(["queue"]), **settings, **named_so)
+            namesakes[name] = Polling(
+                p.clients, "none", lambda c: c.assign([TopicPartition("queue", 0, 0)]), **named_so
+            ).seen
         seeker = Polling(p.clients, "seeker", lambda c: c.subscribe(["t"]), "busy", **settings)
         groups = [*members, "seeker"]
         until(lambda: all(stored(p.west, group, "t") == 5 for group in groups), "the commits on the standby", 180)
-        until(lambda: stored(p.west, "behind", "queue") == 5, "librdkafka's commit on the standby", 120)
+        for group in ("behind", "unnamed", *namesakes):
+            until(lambda: stored(p.west, group, "queue") == 5, "librdkafka's commits on the standby", 120)
         write(p.east, "queue", named("kept", 0, 20))
         p.settle()
         p.lag()
@@ -53,11 +71,11 @@ def check():
         p.fail_over()
         say("failed over")
         write(p.west, "queue", named("new", 0, 20))
-        resume = threading.Timer(CHECKED, lambda: setattr(behind, "busy", False))
-        resume.start()
+        for each in (behind, unnamed):
+            threading.Timer(CHECKED, setattr, (each, "busy", False)).start()
 
         write(p.west, "t", named("new", 0, 20))
-        settings = {"group.protocol": "consumer", "enable.partition.eof": True}
+        settings = {"group.protocol": "consumer", "enable.partition.eof": True, "client.id": "common"}
         newcomer = Polling(p.west, "asks", lambda c: c.subscribe(["other"]), **settings)
         until(lambda: newcomer.ended, "the group is formed again", 120)
         for each in members.values():
@@ -77,17 +95,24 @@ def check():
         wrong += [f"committed() {line}" for line in starting("threw", asks)[:1]]
         first = starting("new", retries)[0]
         wrong += [f"after a seek without a commit it read {first} first"] * (first != "new0")
-        until(lambda: "new0" in behind.seen, "librdkafka reads on", 120)
-        if "kept19" not in behind.seen[: behind.seen.index("new0")]:
-            wrong.append("librdkafka read new records before the surviving ones")
+        wrong += ["librdkafka read new records before the surviving ones"] * jumps(behind)
+        # Well within the dead members' sessions.
+        with suppress(Short):
+            until(lambda: all("new19" in seen for seen in namesakes.values()), "the namesakes read on", 60)
+        wrong += [f"a dead member holds up another {name}" for name, seen in namesakes.items() if "new19" not in seen]
         need(not wrong, "; ".join(wrong))
         until(lambda: starting("paused", pauses), "the member that pauses has heard", 120)
         until(lambda: "new0" in seeker.seen, "the librdkafka member that seeks reads on", 120)
         first = next(value for value in seeker.seen if value.startswith("new"))
         still = [line for line in starting("paused", pauses) if line != "paused"]
         still += [f"after its seek librdkafka read {first} first"] * (first != "new0")
+        still += ["with the default client ID librdkafka read new records first"] * jumps(unnamed)
         need(not still, "; ".join(still))
         return "all went on in order"
 
 
-main(check, known="^(paused, and threw No current assignment|after its seek librdkafka)", race=True)
+main(
+    check,
+    known="^(paused, and threw No current assignment|after its seek librdkafka|with the default client ID)",
+    race=True,
+)

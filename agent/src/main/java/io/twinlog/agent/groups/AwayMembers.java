@@ -2,10 +2,11 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,20 +28,31 @@ import org.apache.kafka.network.Request;
 
 /**
  * Lists the members that this broker's coordinators have dismissed, until they join again or their sessions would have run
- * out. {@link OldPositions} asks for it. Nothing is durable.
+ * out. Many have died with their region, so a client ID that is known to be another's too holds up nobody.
+ * {@link OldPositions} asks for the list. Nothing is durable.
  */
 public final class AwayMembers implements Component {
     record ListAwayMembers() implements Call<Away> {}
 
-    /** @param readers as {@link #reader} makes them */
-    record Away(Set<Integer> readers) {}
+    /** @param present the client IDs of members that have joined, or that were kept */
+    record Away(Set<Reader> readers, Set<String> present) {}
+
+    /** All that a partition's leader knows of a member. */
+    record Reader(String clientId, String topic) {}
+
+    /** librdkafka's default. Java's names the group. */
+    private static final String COMMON_ID = "rdkafka";
+
+    private static final int MAX_PRESENT = 50_000;
 
     private record Client(String group, String clientId) {}
 
-    private record Absence(int members, Set<String> topics, long untilNanos) {}
+    private record Absence(Set<String> topics, long untilNanos) {}
 
     private final Broker broker;
     private final Map<Client, Absence> away = new ConcurrentHashMap<>();
+    private final Set<String> present = ConcurrentHashMap.newKeySet();
+    private volatile long watchUntilNanos = System.nanoTime();
 
     public AwayMembers(Broker broker) {
         this.broker = broker;
@@ -61,12 +73,22 @@ public final class AwayMembers implements Component {
         });
     }
 
-    /** All that a partition's leader knows of a member. */
-    static int reader(String clientId, String topic) {
-        return (topic + " " + clientId).hashCode();
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        if (isPromoting(view) && !isPromoting(previous)) {
+            present.clear();
+        }
+        if (isPromoting(view) || isPromoting(previous)) {
+            watchUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Returns.WINDOW_MS);
+        }
     }
 
-    void dismissed(String group, List<CoordinatorRecord> membership) {
+    private static boolean isPromoting(LinkView view) {
+        return view.links().stream().anyMatch(link -> link.phase() == Phase.PROMOTING);
+    }
+
+    /** At a failover's settlement. */
+    void cut(String group, List<CoordinatorRecord> membership, boolean kept) {
         Map<String, List<Integer>> sessionsMs = new HashMap<>();
         for (CoordinatorRecord record : membership) {
             ApiMessage value = record.value().message();
@@ -81,6 +103,11 @@ public final class AwayMembers implements Component {
                         .add(broker.server().config().getInt("group.consumer.session.timeout.ms"));
             }
         }
+        sessionsMs.remove(COMMON_ID);
+        if (kept) {
+            present.addAll(sessionsMs.keySet());
+            return;
+        }
         Set<String> topics = Memberships.read(membership, broker.view().image().topics()).assigned().stream()
                 .map(Slot::topic)
                 .collect(Collectors.toSet());
@@ -88,17 +115,16 @@ public final class AwayMembers implements Component {
             long longestMs = Math.min(each.stream().reduce(0, Math::max), Returns.WINDOW_MS);
             away.put(
                     new Client(group, clientId),
-                    new Absence(each.size(), topics, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(longestMs)));
+                    new Absence(topics, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(longestMs)));
         });
     }
 
-    /** Java's members could not read on while a dead one of their name is awaited. librdkafka's can, and most share one. */
     private void joins(Request request, String group) {
-        away.computeIfPresent(
-                new Client(group, Objects.requireNonNullElse(request.header().clientId(), "")),
-                (client, absence) -> absence.members() == 1 || SequenceGaps.isJava(request.context())
-                        ? null
-                        : new Absence(absence.members() - 1, absence.topics(), absence.untilNanos()));
+        String clientId = Objects.requireNonNullElse(request.header().clientId(), "");
+        away.remove(new Client(group, clientId));
+        if (System.nanoTime() - watchUntilNanos < 0 && present.size() < MAX_PRESENT) {
+            present.add(clientId);
+        }
     }
 
     /** Otherwise its members join elsewhere. */
@@ -113,9 +139,11 @@ public final class AwayMembers implements Component {
     private Away list() {
         away.values().removeIf(absence -> System.nanoTime() - absence.untilNanos() > 0);
         away.keySet().removeIf(client -> !coordinates(client.group()));
-        return new Away(away.entrySet().stream()
-                .flatMap(each -> each.getValue().topics().stream()
-                        .map(topic -> reader(each.getKey().clientId(), topic)))
-                .collect(Collectors.toSet()));
+        return new Away(
+                away.entrySet().stream()
+                        .flatMap(each -> each.getValue().topics().stream()
+                                .map(topic -> new Reader(each.getKey().clientId(), topic)))
+                        .collect(Collectors.toSet()),
+                Set.copyOf(present));
     }
 }

@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.AwayMembers.Away;
 import io.twinlog.agent.groups.AwayMembers.ListAwayMembers;
+import io.twinlog.agent.groups.AwayMembers.Reader;
 import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
@@ -44,7 +45,7 @@ public final class OldPositions implements Component {
 
     private record Promotion(UUID link, int generation) {}
 
-    private record Look(CompletableFuture<Set<Integer>> readers, long nanos) {}
+    private record Look(CompletableFuture<Set<Reader>> readers, long nanos) {}
 
     private final Broker broker;
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
@@ -52,7 +53,7 @@ public final class OldPositions implements Component {
     private @Nullable Look latest;
 
     /** The list only shrinks, so whoever was not on it need not wait for another look. */
-    private volatile @Nullable Set<Integer> known;
+    private volatile @Nullable Set<Reader> known;
 
     public OldPositions(Broker broker) {
         this.broker = broker;
@@ -89,7 +90,7 @@ public final class OldPositions implements Component {
             return false;
         }
         LinkView view = broker.view();
-        Set<Integer> readers = new HashSet<>();
+        Set<Reader> readers = new HashSet<>();
         for (var topic : fetch.data().topics()) {
             TopicImage named = view.image().topics().getTopic(topic.topic());
             TopicImage image = named != null ? named : view.image().topics().getTopic(topic.topicId());
@@ -99,7 +100,7 @@ public final class OldPositions implements Component {
                         ? null
                         : cuts.positions().get(new PartitionId(LinkView.id(image.id()), asked.partition()));
                 if (image != null && cut != null && asked.fetchOffset() > cut.offset()) {
-                    readers.add(AwayMembers.reader(Resets.client(request).clientId(), image.name()));
+                    readers.add(new Reader(Resets.client(request).clientId(), image.name()));
                 }
             }
         }
@@ -110,14 +111,14 @@ public final class OldPositions implements Component {
         if (!isWatched(request) || !SequenceGaps.isLibrdkafka(request.context())) {
             return false;
         }
-        Set<Integer> readers = new HashSet<>();
+        Set<Reader> readers = new HashSet<>();
         for (var topic : request.body(OffsetsForLeaderEpochRequest.class).data().topics()) {
             Cuts cuts = lossyCuts(broker.view(), topic.topic());
             for (var asked : topic.partitions()) {
                 if (cuts != null
                         && EpochBands.bandOf(asked.leaderEpoch()) < cuts.generation()
                         && asked.leaderEpoch() != ClosedPartitions.uncheckedEpoch(cuts.generation())) {
-                    readers.add(AwayMembers.reader(Resets.client(request).clientId(), topic.topic()));
+                    readers.add(new Reader(Resets.client(request).clientId(), topic.topic()));
                 }
             }
         }
@@ -129,8 +130,8 @@ public final class OldPositions implements Component {
         return link == null ? null : view.cuts(link).filter(Cuts::lossy).orElse(null);
     }
 
-    private boolean withhold(Request request, Set<Integer> readers) {
-        Set<Integer> last = known;
+    private boolean withhold(Request request, Set<Reader> readers) {
+        Set<Reader> last = known;
         if (readers.isEmpty() || (last != null && Collections.disjoint(last, readers))) {
             return false;
         }
@@ -157,27 +158,32 @@ public final class OldPositions implements Component {
     }
 
     /** A silent broker holds up nobody. */
-    private synchronized CompletableFuture<Set<Integer>> look() {
+    private synchronized CompletableFuture<Set<Reader>> look() {
         Look last = latest;
         if (last != null && (!last.readers().isDone() || System.nanoTime() - last.nanos() < PAUSE.toNanos())) {
             return last.readers();
         }
-        List<CompletableFuture<Set<Integer>>> answers = broker.liveBrokers().stream()
+        List<CompletableFuture<Away>> answers = broker.liveBrokers().stream()
                 .map(id -> broker.network()
                         .call(new Address.Broker(id), new ListAwayMembers(), TIMEOUT)
-                        .thenApply(Away::readers)
-                        .exceptionally(silent -> Set.of()))
+                        .exceptionally(silent -> new Away(Set.of(), Set.of())))
                 .toList();
-        Look next = new Look(
-                Futures.all(answers)
-                        .thenApply(all -> all.stream().flatMap(Set::stream).collect(Collectors.toSet())),
-                System.nanoTime());
+        Look next = new Look(Futures.all(answers).thenApply(OldPositions::awaited), System.nanoTime());
         latest = next;
         next.readers().thenAccept(readers -> learn(next, readers));
         return next.readers();
     }
 
-    private synchronized void learn(Look look, Set<Integer> readers) {
+    private static Set<Reader> awaited(List<Away> answers) {
+        Set<String> present =
+                answers.stream().flatMap(each -> each.present().stream()).collect(Collectors.toSet());
+        return answers.stream()
+                .flatMap(each -> each.readers().stream())
+                .filter(reader -> !present.contains(reader.clientId()))
+                .collect(Collectors.toSet());
+    }
+
+    private synchronized void learn(Look look, Set<Reader> readers) {
         if (look.equals(latest)) {
             known = readers;
         }

@@ -77,11 +77,9 @@ final class Settlement {
             cut.entrySet().stream()
                     .filter(group -> group.getValue().readLostRecords())
                     .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
-            cut.forEach((name, group) -> {
-                if (!group.keepsMembers()) {
-                    away.dismissed(name, group.kept().membership());
-                }
-            });
+            if (cuts.lossy()) {
+                cut.forEach((name, group) -> away.cut(name, group.kept().membership(), group.keepsMembers()));
+            }
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             installMembers(whole ? cut : Map.of());
             if (cuts.keepsTransactions()) {
