@@ -18,6 +18,7 @@ A start holds the time when it was noted. The leader moves a returning Java memb
 
 The request does not say why it is made, so at first `offsetsForTimes` was moved back too. Now the leader refuses such a member's question once, with an error that Java retries.
 A reset then counts back anew, while a search repeats its timestamp. Only the first is moved (`AskedTimes`).
+That made Kafka Streams skip, whose `byDuration` is such a search (bgrp3-1, found by a model testing the fix). So a stream thread's is always moved.
 
 ## Test
 
@@ -26,3 +27,4 @@ A reset then counts back anew, while a search repeats its timestamp. Only the fi
 ## Cost
 
 From when such a member has been told "no offset" until it fetches, each of its questions for a timestamp takes one retry.
+An application that counts back by itself gets a true answer, and so begins later than it did at first.

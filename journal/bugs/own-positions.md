@@ -1,7 +1,7 @@
 # Consumers that are not dismissed skip records, or results
 
-IDs: K3, history-5
-State: fixed for Java's paused consumers; open for librdkafka and for pipelines
+IDs: K3, history-5, bgrp3-2
+State: open for librdkafka, for pipelines, and for a paused Java consumer that has had no record of a partition
 Found by: a model testing consumers and groups
 
 ## How it showed
@@ -19,6 +19,9 @@ A Java consumer that has passed a check with an old epoch next fetches at or bel
 The client then checks its position again, and goes back only if its last record is lost. The same is done if the connection closes before a fetch.
 Left over: it still delivers the lost records in its buffer. And it skips if it loses that connection and fetches on another within a quarter of a second; no case can stage that race reliably.
 
+Java checks nothing while its position has no epoch, so it still skips where its buffer holds the first records since its start or a seek (bgrp3-2, found by a model testing the fix).
+That fetch is like the first of any consumer whose offset has no epoch. An election for each of those, just after a failover, was not tried.
+
 A gap in the offsets after the cut mended K3 in a trial. But the rejoin then kept 300 lost records while `check` passed, an idle group lagged by 2^33, and what it stores is permanent. It does nothing for history-5.
 Refusing the pipeline's commit would not help, since its next one passes the same inputs.
 
@@ -34,8 +37,8 @@ The failover's runbook has the steps that keep these applications right.
 
 ## Test
 
-`cases/groups/paused_buffers.py`. `cases/groups/own_positions.py` is expected to fail.
+`cases/groups/paused_buffers.py`. `cases/groups/own_positions.py` and `by-hand/unopened_buffer.py` are expected to fail.
 
 ## Cost
 
-One more leader epoch for each partition in which such a consumer has an old buffer, seeks past the cut before it fetches, or closes.
+One more leader epoch for each partition in which such a consumer has an old buffer, seeks past the cut before it fetches, or closes. After a switchover, closing costs one in five minutes at most.

@@ -1,10 +1,10 @@
 """Java consumers with assign() are paused below the cut through a failover, with buffers that reach past it. Each must get
 every new record, also where the new log ends before its buffer does. One that seeks past the cut must not be sent back.
-A client that checks its position and loses its connection must be made to check again."""
+A client that checks its position and loses its connection must be made to check again, also after the switch back."""
 
 import struct
 
-from lib import Java, main, missing, named, need, pair, until, write
+from lib import Java, attempt, main, missing, named, need, pair, until, write
 from polling import finish
 from wire import Wire, text
 
@@ -25,11 +25,13 @@ def leader_epoch(servers, topic):
     return struct.unpack(">i", wire.answer[-4:])[0]
 
 
-def check_and_hang_up(p, topic, epoch):
-    wire = Wire(p.west, software="apache-kafka-java")
+def check_and_hang_up(servers, topic, epoch):
+    before = leader_epoch(servers, topic)
+    wire = Wire(servers, software="apache-kafka-java")
     body = struct.pack(">ii", -1, 1) + text(topic) + struct.pack(">iiii", 1, 0, -1, epoch)
     until(lambda: wire.error(23, 3, body, 14 + len(topic)) == 0, "an answer to the check")
     wire.socket.close()
+    until(lambda: leader_epoch(servers, topic) > before, "a new leader epoch")
 
 
 def check():
@@ -63,9 +65,14 @@ def check():
         wrong = {name: missing(named("kept", 0, KEPT) + new[name], java.lines) for name, java in javas.items()}
         need(not any(wrong.values()), wrong)
 
-        before = leader_epoch(p.west, "quiet")
-        check_and_hang_up(p, "quiet", old_epoch)
-        until(lambda: leader_epoch(p.west, "quiet") > before, "a new leader epoch")
+        check_and_hang_up(p.west, "quiet", old_epoch)
+        p.act("heal", "east")
+        p.act("start", "east")
+        p.command("rejoin", p.east)
+        until(lambda: attempt("check", "--bootstrap-server", p.east).returncode == 0, "east is ready", 120)
+        p.command("switchover", p.east)
+        write(p.east, "quiet", ["back"])
+        check_and_hang_up(p.east, "quiet", old_epoch)
         return "nothing skipped"
 
 

@@ -15,6 +15,8 @@ from polling import Polling, finish, stored
 
 # These names' hashes, and that of "s", choose the same coordinator among six.
 GROUPS, FILLER = {"a": "classic", "g": "consumer"}, "m"
+# The last one's name is a stream thread's, whose search is its reset.
+SEARCHERS = [("search-classic", "classic"), ("search-consumer", "consumer"), ("app-StreamThread-1-consumer", "classic")]
 COMMITS, RUNGS = 300, 1200
 FORGET = os.environ.get("FORGET")
 
@@ -74,7 +76,7 @@ def check():
         old, kept = named("old", 0, 20), named("kept", 0, 50)
         write(p.east, "t", old)
         middle = str(write_a_ladder(p))
-        searchers = [Java(p, each, "Searcher", p.clients, "ladder", each, middle) for each in GROUPS.values()]
+        searchers = [Java(p, name, "Searcher", p.clients, "ladder", each, middle, name) for name, each in SEARCHERS]
         until(lambda: read(p.west, "t") == old, "the old records on the standby")
         climbers = {"early": climber(p, "early", "classic"), "modern": climber(p, "modern", "consumer")}
         until(lambda: all(java.lines for java in searchers), "the first searches", 120)
@@ -114,7 +116,8 @@ def check():
         skipped = {group: rungs for group, java in climbers.items() if (rungs := climbs(java))[1] > rungs[0]}
         need(not skipped, f"by_duration began at these rungs, before and after: {skipped}")
         until(lambda: all(len(java.lines) > 1 for java in searchers), "the searches are made again", 120)
-        found = [java.lines for java in searchers]
+        *found, thread = [java.lines for java in searchers]
+        need(int(thread[1]) < int(thread[0]), f"a stream thread was not led back: {thread}")
         need(all(set(lines) == {str(RUNGS // 2)} for lines in found), f"one timestamp gave these offsets: {found}")
         return "each got all that came after it began"
 

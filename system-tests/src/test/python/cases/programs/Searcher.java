@@ -6,7 +6,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
  * A static member that never commits. At each assignment it looks for its group's offset, and then prints the offset of a
- * fixed time. Arguments: servers, topic, group.protocol, timestamp.
+ * fixed time. Arguments: servers, topic, group.protocol, timestamp, and the ID of its group and client.
  */
 public class Searcher {
     public static void main(String[] args) {
@@ -15,7 +15,9 @@ public class Searcher {
                         "bootstrap.servers",
                         args[0],
                         "group.id",
-                        "search-" + args[2],
+                        args[4],
+                        "client.id",
+                        args[4],
                         "group.protocol",
                         args[2],
                         "group.instance.id",

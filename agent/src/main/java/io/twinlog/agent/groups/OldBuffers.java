@@ -11,6 +11,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.producers.Recent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,8 @@ import scala.jdk.javaapi.CollectionConverters;
 final class OldBuffers {
     private static final Logger LOG = LoggerFactory.getLogger(OldBuffers.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration SELDOM = Duration.ofMinutes(5);
+    private static final int MAX_REMEMBERED = 100_000;
 
     /**
      * A check of an earlier generation's position, which no fetch has followed yet.
@@ -47,7 +50,10 @@ final class OldBuffers {
      */
     private record Check(int leaderEpoch, long end, boolean lossy, boolean overrun) {}
 
+    private record Raised(int fromEpoch, long nanos) {}
+
     private final Broker broker;
+    private final Recent<PartitionId, Raised> raised = new Recent<>(MAX_REMEMBERED);
     private final Map<String, Map<PartitionId, Check>> byConnection = new ConcurrentHashMap<>();
 
     OldBuffers(Broker broker) {
@@ -132,11 +138,9 @@ final class OldBuffers {
             boolean closed = isClosed(connection);
             checks.forEach((id, check) -> {
                 var partition = topics.getPartition(LinkView.kafkaId(id.topic()), id.index());
-                if (partition == null
-                        || partition.leaderEpoch > check.leaderEpoch()
-                        || (closed && !check.lossy() && !check.overrun())) {
+                if (partition == null || partition.leaderEpoch > check.leaderEpoch()) {
                     checks.remove(id, check);
-                } else if ((closed || check.overrun()) && isWritten(view, id)) {
+                } else if ((closed || check.overrun()) && isWritten(view, id) && isDue(id, check)) {
                     bumps.add(new Store.Bump(id, check.leaderEpoch()));
                 }
             });
@@ -146,6 +150,19 @@ final class OldBuffers {
             LOG.info("Raising {} leader epochs, for consumers that may have read past a failover's cut", bumps.size());
             broker.network().await(Address.CONTROLLER, new Store.BumpEpochs(bumps), TIMEOUT);
         }
+    }
+
+    /** Switchovers alone leave old epochs in idle groups' offsets, which a tool may check and hang up on again and again. */
+    private boolean isDue(PartitionId id, Check check) {
+        if (check.lossy() || check.overrun()) {
+            return true;
+        }
+        Raised last = raised.get(id);
+        if (last == null || System.nanoTime() - last.nanos() > SELDOM.toNanos()) {
+            raised.put(id, new Raised(check.leaderEpoch(), System.nanoTime()));
+            return true;
+        }
+        return last.fromEpoch() == check.leaderEpoch();
     }
 
     /** An election would hold up a switchover, which brings a new epoch itself. */

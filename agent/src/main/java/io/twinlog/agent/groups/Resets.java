@@ -156,7 +156,10 @@ final class Resets {
         Asker asker = new Asker(connection, id);
         AskedTimes times = Objects.requireNonNullElseGet(askedTimes.get(asker), AskedTimes::new);
         askedTimes.put(asker, times);
-        AskedTimes.Kind kind = times.asked(asked.timestamp(), nowMs());
+        // A stream thread counts back by itself, and makes no other search.
+        AskedTimes.Kind kind = client(request).clientId().contains("-StreamThread-")
+                ? AskedTimes.Kind.MOVING
+                : times.asked(asked.timestamp(), nowMs());
         if (kind == AskedTimes.Kind.UNKNOWN) {
             // After a flip every epoch is higher, so Kafka answers that it is out of date.
             asked.setCurrentLeaderEpoch(0);
