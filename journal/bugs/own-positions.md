@@ -17,6 +17,7 @@ librdkafka checks its fetcher's position, and drops its whole queue at a truncat
 
 A Java consumer that has passed a check with an old epoch next fetches at or below the cut, unless it has sought or had such a buffer. The leader refuses any other fetch on that connection, and asks for a new leader epoch (`OldBuffers`).
 The client then checks its position again, and goes back only if its last record is lost. The same is done if the connection closes before a fetch.
+At first a fetch that was held, and so seen twice, ended the doubt with no new epoch, and its consumer got nothing more (bgrp3-4, found by a model testing the fix).
 Left over: it still delivers the lost records in its buffer. And it skips if it loses that connection and fetches on another within a quarter of a second; no case can stage that race reliably.
 
 Java checks nothing while its position has no epoch, so it still skips where its buffer holds the first records since its start or a seek (bgrp3-2, found by a model testing the fix).

@@ -114,13 +114,15 @@ final class OldBuffers {
             for (var asked : topic.partitions()) {
                 var id = new PartitionId(LinkView.id(named == null ? topic.topicId() : named.id()), asked.partition());
                 Check check = checks.get(id);
-                if (check != null
-                        && asked.currentLeaderEpoch() == check.leaderEpoch()
-                        && asked.fetchOffset() > check.end()) {
+                // A lower epoch may be the one set below, since a request that was held passes here again.
+                if (check == null || asked.currentLeaderEpoch() < check.leaderEpoch()) {
+                    continue;
+                }
+                if (asked.currentLeaderEpoch() == check.leaderEpoch() && asked.fetchOffset() > check.end()) {
                     // Kafka then refuses it, and so does the fetch session, for which the client need not repeat it.
                     asked.setCurrentLeaderEpoch(check.leaderEpoch() - 1);
                     note(connection, id, new Check(check.leaderEpoch(), check.end(), check.lossy(), true));
-                } else if (check != null) {
+                } else {
                     note(connection, id, null);
                 }
             }
