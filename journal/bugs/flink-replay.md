@@ -1,6 +1,6 @@
 # The manual's Flink replay stored records twice
 
-IDs: apps-3, K82
+IDs: apps-3, K82, cli3-5
 State: fixed
 Found by: a model testing applications and frameworks
 
@@ -17,9 +17,12 @@ The steps spanned all generations, and so took an earlier failover's transaction
 The steps now name the generation; the tester's control with that flag had nothing missing or twice. For `POOLING` the manual has steps of its own: Flink logs the producer ID and epoch
 of each commit that it gives up, which tells the open transaction of its checkpoint from the one that it writes again. That the sink needs a replay at all is the cost of aborting what is open at a cut.
 
+The first step named the first restore after the failover. That was the wrong checkpoint if Flink had restored during the outage, and 14 and 148 records were stored twice. It now names the last restore before the first checkpoint on the new writer.
+
 ## Test
 
-None in the build, which has no Flink. In one run by hand, with Flink 2.2.1, `POOLING` and one subtask, 420 records were missing before those steps, and none was missing or stored twice after them.
+`cases/replay/flink_steps.py` takes the command from the manual, and runs it after each of a region's two failovers. Plain producers stand in for the sink, since the build has no Flink.
+The steps for `POOLING` need Flink's log, and ran once by hand, with Flink 2.2.1 and one subtask: 420 records were missing before them, and none was missing or stored twice after them.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A transaction that was open across `link alter` and a switchover committed in part
 
-IDs: hist3-2
+IDs: hist3-2, bflip3-3
 State: fixed
 Found by: a model checking its record of clients' requests against the promises
 
@@ -15,7 +15,8 @@ It crossed as an open transaction because a part was the link's, and the new wri
 
 ## Fix
 
-A switchover is refused while a transaction is only partly in the link, by its topics or its offsets (`SplitTransactions`). A coordinator that was silent then looks before the final point.
+A switchover is refused while a transaction is only partly in the link, by its topics or its offsets (`SplitTransactions`). Each coordinator looks again before the final point. At first it trusted
+an earlier look, but a transaction that was wholly outside the link at a dry run could still write a linked topic.
 After `--abort-open-transactions` or a failover, the rejoin ends such a transaction's offsets too.
 
 To abort it unasked would have fenced its producer, which can abort and go on.
@@ -26,4 +27,4 @@ To abort it unasked would have fenced its producer, which can abort and go on.
 
 ## Cost
 
-A link that leaves out any topic or group asks its writer's brokers once more before the pause, for at most a second. Its rejoin needs the coordinators of the offsets that its open transactions hold.
+A link that leaves out any topic or group asks its writer's brokers once more before the pause, for at most a second, and in the pause whose offsets each open transaction holds. Its rejoin needs the coordinators of the offsets that its open transactions hold.

@@ -1,5 +1,6 @@
 """`link alter` takes a group and a topic out of two open transactions. No switchover may carry the rest of them, and one that
-aborts them must leave no offsets open on the old writer. A third leaves the link whole, and must go on."""
+aborts them must leave no offsets open on the old writer. A third leaves the link whole, and must go on.
+One that holds only an unlinked topic's offsets must hold up nothing, and should go on too."""
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -50,6 +51,8 @@ def check():
         except KafkaException as error:
             raise Short(f"a transaction that left the link whole is refused: {error}") from None
 
+        local = begin(p, "local", [], "stays", "credits")
+
         def is_refused():
             done = attempt("switchover", "--bootstrap-server", p.west)
             need(done.returncode, "the switchover carried a part of a transaction")
@@ -63,7 +66,11 @@ def check():
         await_ready(p.east, "main")
         need(stable_offset(p.east, "leaves") == 3, "the aborted offset counts")
         need(not read(p.west, "debits") and "by-topic" not in read(p.east, "credits"), "a part is visible")
+        try:
+            local.commit_transaction(60)
+        except KafkaException as error:
+            raise Short(f"the flip has ended a transaction outside the link: {error}") from None
         return f"none of the {len(producers)} is half there"
 
 
-main(check)
+main(check, known="has ended a transaction outside the link")

@@ -38,11 +38,11 @@ final class Retirement {
 
     /** Fails with {@link NoAnswer} until it is done. */
     void retire(Shard shard) {
-        SplitTransactions.find(
-                        broker,
-                        link,
-                        shard,
-                        entry -> entry.belongsTo(link, broker.view()) && !hasRecordsElsewhere(entry))
+        List<Entry> ending = shard.entries().stream()
+                .filter(entry -> entry.belongsTo(link, broker.view()) && !hasRecordsElsewhere(entry))
+                .toList();
+        SplitTransactions.find(broker, link, ending).stream()
+                .map(SplitTransactions.Split::entry)
                 .forEach(split -> OrphanedOffsets.abort(
                         broker, link, split.partitions(), split.id().producerId()));
         boolean altered = link.state().whole() && !RetiredLogs.isLost(broker, link, shard.index);

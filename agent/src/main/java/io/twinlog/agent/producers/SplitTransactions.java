@@ -1,6 +1,7 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.point.OpenOffsetLinks;
 import io.twinlog.core.Futures;
@@ -13,27 +14,19 @@ import io.twinlog.core.producers.TransactionalId.State;
 import io.twinlog.core.sync.Names;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 
 /**
  * Finds the transactions that were open when a link was made or altered, and are now partly in it. Only that part would cross a
  * switchover, and the new writer could take it for the whole.
  */
 final class SplitTransactions {
-    private record Log(UUID link, int partition) {}
-
-    private record Settings(int generation, int revision) {}
+    /** @param outside whether nothing of it is the link's, though it is stored as the link's */
+    record Split(Entry entry, boolean outside) {}
 
     private final Broker broker;
-
-    /** None can begin under the same settings, so the pause need not look again. */
-    private final Map<Log, Settings> clean = new ConcurrentHashMap<>();
 
     SplitTransactions(Broker broker) {
         this.broker = broker;
@@ -44,7 +37,7 @@ final class SplitTransactions {
                         (call, caller) -> new Steps.SplitTransactions(open(broker.awaitLink(call.link()))));
     }
 
-    /** For a fenced link, in case a coordinator gave no answer before the pause. */
+    /** For a fenced link. A coordinator may have been silent before the pause, or a transaction have taken in more since. */
     void requireNone(Link link) {
         Order order = link.state().order();
         List<String> names = order != null && order.keepsTransactions() ? open(link) : List.of();
@@ -54,56 +47,52 @@ final class SplitTransactions {
     }
 
     private List<String> open(Link link) {
-        return Shard.led(broker).keySet().stream()
-                .flatMap(partition -> open(link, partition).stream())
-                .toList();
-    }
-
-    private List<String> open(Link link, int partition) {
-        Log log = new Log(link.spec().id(), partition);
-        Settings now = new Settings(link.generation(), link.state().agreement().revision());
-        if (link.spec().coversAll() || now.equals(clean.get(log))) {
-            return List.of();
-        }
-        List<String> names =
-                find(
-                                broker,
-                                link,
-                                Shard.loaded(broker, partition),
-                                entry -> entry.id().state() == State.OPEN)
-                        .stream()
-                        .map(Entry::name)
-                        .toList();
-        if (names.isEmpty()) {
-            clean.put(log, now);
-        }
-        return names;
-    }
-
-    /** Blocks. */
-    static List<Entry> find(Broker broker, Link link, Shard shard, Predicate<Entry> wanted) {
         if (link.spec().coversAll()) {
             return List.of();
         }
-        return Futures.await(Futures.all(shard.entries().stream()
-                        .filter(entry -> entry.unfinished() != null && wanted.test(entry))
-                        .map(entry -> ifSplit(broker, link, entry))
-                        .toList()))
-                .stream()
+        List<Entry> open = Shard.led(broker).keySet().stream()
+                .flatMap(partition -> Shard.loaded(broker, partition).entries().stream())
+                .filter(entry -> entry.id().state() == State.OPEN)
+                .toList();
+        return find(broker, link, open).stream()
+                .filter(split -> !(split.outside() && wasAdmittedOutside(split.entry(), link)))
+                .map(split -> split.entry().name())
+                .toList();
+    }
+
+    /** Such transactions come and go all the time, and must not hold up a switchover. */
+    private boolean wasAdmittedOutside(Entry entry, Link link) {
+        return !broker.service(TransactionOwners.class)
+                .belongs(entry.name(), link)
+                .orElse(true);
+    }
+
+    /** Blocks. */
+    static List<Split> find(Broker broker, Link link, List<Entry> entries) {
+        if (link.spec().coversAll()) {
+            return List.of();
+        }
+        List<CompletableFuture<Optional<Split>>> found = entries.stream()
+                .filter(entry -> entry.unfinished() != null)
+                .map(entry -> ifSplit(broker, link, entry))
+                .toList();
+        return Futures.await(Futures.all(found)).stream()
                 .flatMap(Optional::stream)
                 .toList();
     }
 
-    private static CompletableFuture<Optional<Entry>> ifSplit(Broker broker, Link link, Entry entry) {
-        Set<Boolean> inLink = new HashSet<>(Set.of(entry.belongsTo(link, broker.view())));
-        entry.partitions().stream()
-                .filter(partition -> !Internal.isInternal(partition.topic()))
-                .forEach(partition -> inLink.add(link.spec().coversTopic(partition.topic())));
+    private static CompletableFuture<Optional<Split>> ifSplit(Broker broker, Link link, Entry entry) {
+        boolean crosses = entry.belongsTo(link, broker.view());
         return OpenOffsetLinks.covered(
                         broker, link, entry.partitions(), entry.id().producerId())
                 .thenApply(offsets -> {
-                    inLink.addAll(offsets);
-                    return inLink.size() > 1 ? Optional.of(entry) : Optional.empty();
+                    Set<Boolean> inLink = new HashSet<>(offsets);
+                    entry.partitions().stream()
+                            .filter(partition -> !Internal.isInternal(partition.topic()))
+                            .forEach(partition -> inLink.add(link.spec().coversTopic(partition.topic())));
+                    return inLink.contains(!crosses)
+                            ? Optional.of(new Split(entry, !inLink.contains(true)))
+                            : Optional.empty();
                 });
     }
 }
