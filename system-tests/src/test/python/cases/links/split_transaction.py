@@ -1,5 +1,7 @@
 """`link alter` takes a group and a topic out of two open transactions. No switchover may carry the rest of them, and one that
-aborts them must leave no offsets open on the old writer. A third leaves the link whole, and must go on.
+aborts them must leave no offsets open on the old writer.
+Nor may it carry one from before the link that is split only after a dry run.
+Another leaves the link whole, and must go on.
 One that holds only an unlinked topic's offsets must hold up nothing, and should go on too."""
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
@@ -30,11 +32,27 @@ def stable_offset(servers, group):
         raise Short(f"the offsets of {group} stay open") from None
 
 
+def await_refusal(p, names):
+    def is_refused():
+        done = attempt("switchover", "--bootstrap-server", p.west)
+        need(done.returncode, f"the switchover carried a part of {names}")
+        return f"transactions of {names} were open" in done.stderr
+
+    until(is_refused, f"a refusal that names {names}", 120)
+
+
 def check():
     with pair("--no-link") as p:
-        link(p, "main", "--topics", "orders|debits|credits", "--groups", "leaves|stays")
         create_topics(p, "orders", "debits", "credits")
+        early = begin(p, "early", [], "outside")
+        link(p, "main", "--topics", "orders|debits|credits", "--groups", "leaves|stays")
         await_ready(p.west, "main")
+        until(lambda: not attempt("switchover", "--bootstrap-server", p.west, "--dry-run").returncode, "a dry run")
+        early.produce("debits", "early", partition=0)
+        need(early.flush(60) == 0, "inconclusive: no record")
+        await_refusal(p, "early")
+        early.abort_transaction(60)
+
         write(p.east, "orders", named("o", 0, 10))
         commit(p.east, "leaves", "orders", 3)
         producers = [
@@ -52,13 +70,7 @@ def check():
             raise Short(f"a transaction that left the link whole is refused: {error}") from None
 
         local = begin(p, "local", [], "stays", "credits")
-
-        def is_refused():
-            done = attempt("switchover", "--bootstrap-server", p.west)
-            need(done.returncode, "the switchover carried a part of a transaction")
-            return "transactions of by-group, by-topic were open" in done.stderr
-
-        until(is_refused, "a refusal that names the two", 120)
+        await_refusal(p, "by-group, by-topic")
         until(
             lambda: not attempt("switchover", "--bootstrap-server", p.west, "--abort-open-transactions").returncode,
             "the switchover",
