@@ -28,6 +28,8 @@ At first a member that died with its region held up every consumer of its client
 Now librdkafka's default ID is never listed, and neither is one that a kept member has, or under which anyone has joined any group. So of several members with one ID, the first to join ends the wait for all.
 librdkafka's fetches are not held.
 
+A fetch that waited for the list also met `OldBuffers` twice, which left a paused consumer fenced for good (bgrp3-4, found by the same model). `OldPositions` now comes first.
+
 ## Test
 
 `cases/groups/before_the_next_heartbeat.py`. One Java member seeks as Spring does, and one without a commit. They heartbeat every 40 s to widen the race. The new log is longer than their positions, so they need no reset.

@@ -47,12 +47,12 @@ final class Components {
         // The recovery point.
         all.add(new RecoveryPoints(broker));
 
-        // Groups.
+        // Groups. The first may queue a fetch again, so it comes before those that change one.
+        all.add(new io.twinlog.agent.groups.OldPositions(broker));
         all.add(new io.twinlog.agent.groups.Groups(broker));
         all.add(new io.twinlog.agent.groups.StaleDeletions(broker));
         all.add(new io.twinlog.agent.groups.LateStarts(broker));
         all.add(new io.twinlog.agent.groups.AwayMembers(broker));
-        all.add(new io.twinlog.agent.groups.OldPositions(broker));
         all.add(new io.twinlog.agent.groups.ConnectLeaders(broker));
 
         // Topic sync, upgrades and status.
