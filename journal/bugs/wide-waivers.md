@@ -24,6 +24,9 @@ Three were narrowed once more:
 | A tombstone expires during a copy | That key on every replica out of sync, or after any removal of its tombstone | A replica that holds the value and has yet to reach the tombstone, which its own cluster's cleaner removed when due |
 | A copy that a restored writer cannot vouch for | Its emptying, until the rejoin ended | The same only while the standby rejoins, when no failover is possible |
 
+The last is narrower than the product's promise. Seed 4074768 fails `last-copy-kept` for a restored old writer that is emptied half-way through its rejoin, with two records that it shares not in
+quarantine. Such a cluster holds no whole copy anyway.
+
 ## Test
 
 `LogSimulationTest`, which takes fixes out and must fail without each. It also shows the first two faults, and the torn keys, on Kafka's classes with no hook.

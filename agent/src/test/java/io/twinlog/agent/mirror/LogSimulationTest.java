@@ -137,6 +137,13 @@ class LogSimulationTest {
         assertThat(run(weakening, seed)).isPresent();
     }
 
+    /** Expected to fail; journal/bugs/open-after-a-torn-election.md says why. */
+    @Test
+    void knownIssueATransactionThatATornWriterNeverSawStaysOpen() throws Exception {
+        assertThat(run(SimWeakening.NONE, 4079516))
+                .hasValueSatisfying(failure -> assertThat(failure).startsWith("open-transactions-end"));
+    }
+
     /** journal/bugs/after-compaction.md has the schedules. */
     @Test
     void promisesHoldAfterALongOutage() throws Exception {
