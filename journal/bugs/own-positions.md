@@ -20,6 +20,9 @@ The client then checks its position again, and goes back only if its last record
 At first a fetch that was held, and so seen twice, ended the doubt with no new epoch, and its consumer got nothing more (bgrp3-4, found by a model testing the fix).
 Left over: it still delivers the lost records in its buffer. And it skips if it loses that connection and fetches on another within a quarter of a second; no case can stage that race reliably.
 
+After a switch back, a closed connection raises the epoch only once in five minutes, lest a tool that checks idle groups' offsets cause elections without end.
+A consumer that was paused through both flips, with `connections.max.idle.ms` at 8 s, still skipped 600 new records. By reading, its second idle connection met that limit. The default of nine minutes was not run, and nor was a build without the limit.
+
 Java checks nothing while its position has no epoch, so it still skips where its buffer holds the first records since its start or a seek (bgrp3-2, found by a model testing the fix).
 That fetch is like the first of any consumer whose offset has no epoch. An election for each of those, just after a failover, was not tried.
 
@@ -38,7 +41,7 @@ The failover's runbook has the steps that keep these applications right.
 
 ## Test
 
-`cases/groups/paused_buffers.py`. `cases/groups/own_positions.py` and `by-hand/unopened_buffer.py` are expected to fail.
+`cases/groups/paused_buffers.py`. `cases/groups/own_positions.py`, `by-hand/unopened_buffer.py` and `by-hand/paused_through_failback.py` are expected to fail.
 
 ## Cost
 

@@ -31,7 +31,8 @@ public class Pauser {
             var records = c.poll(Duration.ofMillis(100));
             for (var r : records) {
                 System.out.println(r.partition() + " " + r.value());
-                if (!go && r.value().startsWith("lost")) c.pause(c.assignment());
+                if (!go && r.value().matches(System.getenv().getOrDefault("PAUSE_AT", "lost") + ".*"))
+                    c.pause(c.assignment());
             }
             if (!ready && !c.assignment().isEmpty()) {
                 c.assignment().forEach(c::position);
