@@ -33,14 +33,19 @@ Left out: writes with `acks=1`, and a failover after a replay, which `cases/repl
 | Fixed, at a load of up to 250 | 8201 | **Failed** `open-transaction-goes-on` twice, and no rule on records. See below |
 | Fixed, at a load of up to 360 | 8202 | Passed: 8,225 records lost, listed and replayed |
 | Fixed | 8203 | Passed: 8,548 records lost, listed and replayed |
+| Fixed, with the longer call below, at a load of 55 to 190 | 8201 | Passed: 7,328 records lost, listed and replayed. Its pauses were under 5 s, so it does not test that call |
 
 No run showed 0.3.0's [overtaking batches](overtaking-batches.md).
 
 Of 7102's errors, one was librdkafka's log line for a commit in doubt, which the drill had already excused. The other was "No current assignment" (K85) in a member
 that does not pause, at its dismissal. It came from `poll` or from the drill's `seek` after a truncation; the record does not say which. The `seek` is now allowed that, and errors name their calls.
 
-In 8201 switchovers paused writes for up to 13 s, and two librdkafka producers aborted their own transactions, 10 and 14 s after they had begun to send their offsets. The drill gives that call 10 s, and
-librdkafka's source makes its timeout an error that requires an abort. That cause is inferred, since the drill does not record the error. The limit was left as it is, and so `DrillIT` has no librdkafka load: a busy build machine could fail it.
+In 8201 switchovers paused writes for up to 13 s, and two librdkafka producers aborted their own transactions, 10 and 14 s after they had begun to send their offsets. The coordinators' logs show both offset commits stored 0.2 s before the fence,
+both transactions carried over as open, and each aborted within 1.5 s of the opening, 10.5 and 14.2 s after its group was added. The drill gave that call 10 s, and
+librdkafka's source makes a retriable answer after its timeout an error that requires an abort. The client's own error was not recorded.
+
+The call now has the transaction's timeout, and the drill records each error. Two attempts to stage it failed: sixteen such clients all committed through a 13 s pause of a switchover and of a stock broker,
+and a script that withheld a stock group coordinator hung. `DrillIT` still has no librdkafka load.
 
 An earlier, smaller run at a load of 500 fell behind its rate, and showed two mistakes in the new rules. A `latest` group begins between its first metadata and its first
 record, not at that record. librdkafka may hand out a partition's first record a minute after its dismissal, behind other partitions' backlog.
