@@ -22,12 +22,15 @@ transaction, and the loss is unknown, so no failover is automatic.
 
 Letting them join as one bundle was not built. It would send all of a finished topic to quarantine, hold back new commits that also write older topics, and still keep the group's offsets.
 
-Left over: a partition that has yet to receive any transaction opens with what it has, and the offsets of the group that wrote it do not wait for its first copy. Nothing tells the standby which
+Left over: a closed partition takes no writes and serves no group's offset, but it can be read as far as the standby showed it. So a reader that starts afresh still sees the debits without
+their credits, and the finder's script still fails on that. Holding such a log's readers at its start, in `ReplicaCoverage`, has not been tried.
+
+And a partition that has yet to receive any transaction opens with what it has, and the offsets of the group that wrote it do not wait for its first copy. Nothing tells the standby which
 topics a group writes. Holding every group's offsets for a first copy, or setting them back, would make all the others read hours again.
 
 ## Test
 
-The case `added_topics_are_not_torn`. `results_in_an_added_topic` is expected to fail.
+The case `added_topics_are_not_torn`, whose last check is expected to fail, as is `results_in_an_added_topic`.
 
 ## Cost
 

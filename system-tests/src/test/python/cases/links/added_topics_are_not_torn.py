@@ -2,6 +2,7 @@
 
 Each of its old transactions wrote `debits` (small) and `credits` (large). Neither may open by itself. `orders` has no
 transactions, and `earlier` was added before and has caught up, so those two must. Nothing bounds the age of what is lost.
+The last check is expected to fail: a closed partition can still be read.
 """
 
 import os
@@ -59,11 +60,13 @@ def check():
         since = report["loss_window"].get("from_ms")
         need(loss_ms is None and since is None, f"records of any age are lost, but the bounds are {loss_ms}, {since}")
         need(values(p.west, "orders") == named("o", 0, N), "the plain topic lacks records")
+        shown = [len(values(p.west, topic)) for topic in ("debits", "credits")]
         configure(p.west, "debits", {"unclean.leader.election.enable": "true"})
         write(p.west, "debits", ["after"])
         until(lambda: named_in(p, p.west, "short") == {"debits"}, "the history says that it was opened by hand")
         need(values(p.west, "debits") == named("o", 0, N) + ["after"], "the debits are not all there")
+        need(shown[0] == shown[1], f"while both were closed, a reader saw these debits and credits: {shown}")
         return "the topics with transactions stayed closed until they were opened by hand"
 
 
-main(check)
+main(check, known="while both were closed")
