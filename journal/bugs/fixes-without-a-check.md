@@ -17,7 +17,9 @@ Each needs a program or a fault that the sandbox lacks, or was never written.
 In part. `FranzGoIT` speaks in that library's name, and `FollowingScopeIT` sends every request type. A model testing the core ran two links and losses of power under random load, outside the suite.
 `ConnectionsIT` guards the stall at a new login and the witness without DNS. `CallServerTest` guards a reader's share of calls, and `FenceTest` that a refused write makes no direct producer. The rolling upgrade is [run by hand](upgrade-from-0.3.0.md).
 
-Still without a check: a refused write's effect on old producer IDs and sequence gaps, a commit in flight at `link create`, the `early-deletion` event, the `equal-node-ids` warning, Flink, and a restored writer under load.
+`SharedProducersTest` and `SequenceGapsTest` guard that a write without rights leaves no trace, `cases/links/commit_in_flight.py` a commit in flight at `link create`, and `RestingLibrdkafkaIT` the `equal-node-ids` warning.
+
+Still without a check: the `early-deletion` event, Flink itself, and a restored writer under load.
 
 ## Test
 

@@ -14,6 +14,9 @@ switchover of 63.5 s, and a producer that was refused sequence 0 on an unlinked 
 Unknown, and those runs' logs are not at hand. The commit's 30 s are a Java client's request timeout. The three slow steps ended by themselves.
 The refused producer had no link. Kafka's source takes any sequence from an unknown producer, so a new leader that refuses the first batch and takes the second would explain it. None was staged again.
 
+Some late failovers of 0.3.0 and 0.3.1 took 2.3 to 3 s longer than the others: one drill in three of the first, and two in three of the second. Their reports were not kept. Three more, on a busy machine, did not show it: no step took over 0.8 s.
+If it recurs, `phase_ms` names the step.
+
 ## Test
 
 None can be built without a trigger.

@@ -4,6 +4,7 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twinlog.client.Dialer;
@@ -69,6 +70,9 @@ class RestingLibrdkafkaIT {
         assertThat(step("start")).as("the offset read").isEqualTo("0");
         assertThat(step("transact")).as("aborts").isEqualTo("0");
         sandbox.awaitPromotable(WEST);
+        await("the warning of equal node IDs")
+                .atMost(LIMIT.multipliedBy(2))
+                .until(() -> sandbox.run(WEST, "check").stdout().contains("equal-node-ids"));
         sandbox.twinlog(WEST, "switchover");
     }
 
