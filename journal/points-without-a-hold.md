@@ -85,7 +85,7 @@ it has a unit test.
 
 Reading the code for the count's sake found two more. A commit that the writer had compacted out of its transaction log
 left no trace but a gap, and its partitions went unmarked. A commit that was in flight when a link was made was known to
-no round. The first has a unit test; the second has `cases/links/commit_in_flight.py`.
+no round. The first has a unit test; the second has none on real processes.
 
 ## Cost
 

@@ -17,9 +17,10 @@ Each needs a program or a fault that the sandbox lacks, or was never written.
 In part. `FranzGoIT` speaks in that library's name, and `FollowingScopeIT` sends every request type. A model testing the core ran two links and losses of power under random load, outside the suite.
 `ConnectionsIT` guards the stall at a new login and the witness without DNS. `CallServerTest` guards a reader's share of calls, and `FenceTest` that a refused write makes no direct producer. The rolling upgrade is [run by hand](upgrade-from-0.3.0.md).
 
-`SharedProducersTest` and `SequenceGapsTest` guard that a write without rights leaves no trace, `cases/links/commit_in_flight.py` a commit in flight at `link create`, and `RestingLibrdkafkaIT` the `equal-node-ids` warning.
+`SharedProducersTest` and `SequenceGapsTest` guard that a write without rights leaves no trace, and `RestingLibrdkafkaIT` the `equal-node-ids` warning.
+`cases/links/commit_in_flight.py` shows that a commit in flight at `link create` crosses whole. It also passes if rounds overlook that commit, probably since the partition that refuses its marker gives no mark either.
 
-Still without a check: the `early-deletion` event, Flink itself, and a restored writer under load.
+Still without a check: that rule on real processes, the `early-deletion` event, Flink itself, and a restored writer under load.
 
 ## Test
 
