@@ -6,13 +6,13 @@ Found by: a model reading the changed tests, and Sarama's source
 
 ## How it showed
 
-After a failover, every offset that Sarama committed in a transaction was acknowledged, and the cut was stored in its place. So a pipeline would repeat all its results since the failover at each restart.
+After a failover, every offset that Sarama committed in a transaction was acknowledged, and the end of epoch 0's generation was stored in its place. That is the cut or lower: in the test, 0 for 160. So a pipeline would repeat all its results from there at each restart.
 This was staged with requests built as Sarama 1.60.1 builds them. Sarama itself was not run, so no real client has shown the bug or the fix. Release 0.3.0 believed such a commit once the group's offsets had been fetched.
 
 ## Cause
 
 [An old epoch was taken as proof](old-positions-believed.md) of an old position, since none is handed out after a failover. That holds for Sarama's plain consumer groups, which repeat the epoch that they fetched.
-But `AddMessageToTxn` and `OffsetCommitRequest.AddBlock` leave the field at 0, which is an epoch of the first generation.
+But `AddMessageToTxn` and `OffsetCommitRequest.AddBlock` leave the field at 0, which is older than any failover.
 
 ## Fix
 
