@@ -1,7 +1,7 @@
 # An operator's change of a share group did not stand after a failover
 
 IDs: none; a lead from reading
-State: fixed
+State: fixed; open for what the README's known issues list
 Found by: a model reading the code of share groups
 
 ## How it showed
@@ -15,12 +15,15 @@ By reading, a reset could also come before the start offsets that crossed were p
 
 ## Fix
 
-A reset or deletion waits until those are in force. A deletion also ends what the group is owed (`ShareChanges`).
+A reset or deletion waits until those are in force. A deletion also drops that topic's old start (`ShareChanges`).
+
+For five minutes from its return the group still begins there no later than the cut, and not at the end. Ending that for the whole group was tried and undone:
+it then skipped 100 of 100 records in another topic that it had taken up unheard (blink3-2, found by a model testing the fix).
 
 ## Test
 
-`cases/groups/share_start_not_crossed.py`.
+`cases/groups/share_start_not_crossed.py`, expected to fail for that remainder.
 
 ## Cost
 
-After such a deletion, the group is no longer led back in a topic that it took up unheard and has not fetched since.
+None.

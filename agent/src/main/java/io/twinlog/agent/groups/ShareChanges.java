@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -88,7 +87,7 @@ final class ShareChanges {
                 : coordinator.submitIfNeeded((shard, records) -> forget(shard, group, topics, records));
     }
 
-    /** A group that starts over is owed nothing. */
+    /** The group stays a returning one, since it may have begun unheard in another topic. */
     private static Done forget(Shard shard, String group, Set<String> topics, List<CoordinatorRecord> records) {
         if (shard.takesNotes()) {
             String holder = ShareOffsets.holder(group);
@@ -99,7 +98,6 @@ final class ShareChanges {
                     .filter(note -> note.group().equals(holder)
                             && topics.contains(note.subject().topic()))
                     .forEach(note -> shard.notes().delete(note, records));
-            shard.notes().delete(Note.on(Note.Kind.RETURNED, group), records);
         }
         return Done.DONE;
     }
