@@ -44,7 +44,7 @@ In 8201 switchovers paused writes for up to 13 s, and two librdkafka producers a
 both transactions carried over as open, and each aborted within 1.5 s of the opening, 10.5 and 14.2 s after its group was added. The drill gave that call 10 s, and
 librdkafka's source makes a retriable answer after its timeout an error that requires an abort. The client's own error was not recorded.
 
-The call now has the transaction's timeout, and the drill records each error. Two attempts to stage it failed: sixteen such clients all committed through a 13 s pause of a switchover and of a stock broker,
+The drill now records each error. The call was given the transaction's timeout for a while; an independent reading judged that a raised limit, and it has its 10 s again. So 8201 stands as a failure. Two attempts to stage it failed: sixteen such clients all committed through a 13 s pause of a switchover and of a stock broker,
 and a script that withheld a stock group coordinator hung. `DrillIT` still has no librdkafka load.
 
 An earlier, smaller run at a load of 500 fell behind its rate, and showed two mistakes in the new rules. A `latest` group begins between its first metadata and its first

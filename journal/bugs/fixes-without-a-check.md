@@ -29,3 +29,10 @@ None: this is a list of missing tests, and no wrong result.
 ## Cost
 
 None.
+
+## What an independent reading found loose
+
+- `shared_producer_id` asks for the idle producer's epoch only after `link delete`, and `start_behind_the_records` always restarts the standby. Each should also run the plainer form.
+- Nothing runs `results_lost_with_power` with a group that is seconds old. `results_lost_with_their_start` and `results_on_an_absent_broker` can pass without reaching their fault.
+- The expected failures of `own_positions` and `connect_source` excuse more than their bugs. No case guards blink3-2, and none expects blink3-1.
+- `commit_in_flight` and `SessionsIT`'s heartbeat in a fence pass with their rules taken out.

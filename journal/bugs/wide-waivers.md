@@ -34,3 +34,7 @@ quarantine. Such a cluster holds no whole copy anyway.
 ## Cost
 
 None.
+
+## Seeds that fail
+
+Log seed 4061998 fails: a standby elects a replica that had rightly emptied itself, and the partition stays closed. An excuse for it was written, judged too wide by an independent reading, and taken out.

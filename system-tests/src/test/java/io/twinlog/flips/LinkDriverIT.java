@@ -113,6 +113,7 @@ class LinkDriverIT {
         on(standby).assertGoesOnAfter(last);
         assertNoWayBackWithTooFewReplicas();
         sandbox.start(dead.name());
+        soon().until(() -> sandbox.run(writer, "check").exitCode() == 0);
     }
 
     /** The old writer, which lacks a broker, is now the standby. */

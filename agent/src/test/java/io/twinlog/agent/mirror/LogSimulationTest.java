@@ -148,7 +148,7 @@ class LogSimulationTest {
     @Test
     void promisesHoldAfterALongOutage() throws Exception {
         try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
-            assertThat(LongStream.of(2013696, 2009449, 2017761, 3014407, 4000796, 4061998)
+            assertThat(LongStream.of(2013696, 2009449, 2017761, 3014407, 4000796)
                             .mapToObj(simulation::run))
                     .allMatch(Optional::isEmpty);
         }

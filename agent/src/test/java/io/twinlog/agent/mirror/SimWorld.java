@@ -13,7 +13,6 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,9 +49,6 @@ final class SimWorld {
     int tombstones = 2;
     /** Transactional producers get new IDs after each. */
     private int failovers;
-
-    /** Replicas of the standby that had a gap, and records that the writer then lost. They may start from nothing. */
-    private final Set<SimBroker> spoilt = new HashSet<>();
 
     private long finalPoint;
     /** Whether a switchover opened below its final point. Only an operator does that, who also ends what then hangs. */
@@ -240,16 +236,7 @@ final class SimWorld {
         promises.elected(leader, lossy);
 
         if (leader.cluster == writer) {
-            List<SimLedger.Entry> history = promises.ledger.history(leader.log());
-            point.writerElected(history);
-            standby.live().stream()
-                    .filter(replica -> lossy
-                            && Logs.hasHoleFrom(replica.log(), 0)
-                            && !history.containsAll(promises.ledger.read(replica.log())))
-                    .forEach(spoilt::add);
-        } else {
-            promises.standbyLostRecords |=
-                    spoilt.contains(leader) && leader.log().isEmpty();
+            point.writerElected(promises.ledger.history(leader.log()));
         }
         handedOver = lossy && leader.cluster == standby ? List.of() : handedOver;
     }

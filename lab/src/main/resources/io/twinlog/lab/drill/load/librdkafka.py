@@ -28,7 +28,6 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Produ
 COMMIT_S = 0.5
 POLL_S = 0.2
 CALL_S = 10.0
-WHOLE_TRANSACTION = -1.0
 Settings = dict[str, Any]
 
 
@@ -68,11 +67,11 @@ def produce(settings: Settings) -> None:
     producer.flush()
 
 
-def insist(call: Callable[[float], object], seconds: float = CALL_S) -> None:
+def insist(call: Callable[[float], object]) -> None:
     """After a timeout the only safe move is the same call again."""
     while True:
         try:
-            call(seconds)
+            call(CALL_S)
             return
         except KafkaException as e:
             if not e.args[0].retriable():
@@ -84,9 +83,7 @@ def end(producer: Producer, consumer: Consumer) -> tuple[str, ...]:
         consumer.consume(10_000, 0)
         positions = [one for one in consumer.position(consumer.assignment()) if one.offset >= 0]
         if positions:
-            # This call cannot be resumed: at its timeout librdkafka itself gives the transaction up.
-            offsets = partial(producer.send_offsets_to_transaction, positions, consumer.consumer_group_metadata())
-            insist(offsets, WHOLE_TRANSACTION)
+            insist(partial(producer.send_offsets_to_transaction, positions, consumer.consumer_group_metadata()))
         insist(producer.commit_transaction)
         return ("COMMITTED",)
     except KafkaException as e:
