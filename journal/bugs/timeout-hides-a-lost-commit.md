@@ -1,7 +1,7 @@
 # After a power failure a replay wrote half of a transaction that the coordinator had timed out
 
 IDs: blog3-1
-State: open
+State: fixed
 Found by: a model testing logs and replay
 
 ## How it showed
@@ -14,12 +14,12 @@ A lost commit entry is known only by the coordinator's epoch being too low, and 
 
 ## Fix
 
-None yet. After a lost end, a transaction should count as whole only if its producer's list has a later commit in each of its partitions.
+After a lost end, a transaction counts as whole only if its producer's list has a later commit in each of its partitions.
 
 ## Test
 
-`LostTransactionsTest.aTimeoutHidesThatTheCoordinatorLostACommit` asserts that the fault is there.
+`LostTransactionsTest.aTimeoutDoesNotHideThatTheCoordinatorLostACommit`.
 
 ## Cost
 
-None.
+A whole transaction is left out too, if its commit entry was lost.

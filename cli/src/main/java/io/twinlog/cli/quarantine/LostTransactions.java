@@ -269,7 +269,12 @@ final class LostTransactions {
                     .findFirst()
                     .map(partition -> "the old writer had deleted records of " + partition + ", which may be its own");
         }
-        if (known == null || (known.id() == unit.key.producerId() && known.epoch() <= epoch)) {
+        // A timeout raises the epoch too, so after a lost end only a listed commit shows that the entry was kept.
+        boolean unlisted = logsLostTails
+                && unit.ranges.stream()
+                        .anyMatch(saved ->
+                                written.getOrDefault(RangeReplay.target(saved).toString(), -1) <= epoch);
+        if (known == null || unlisted || (known.id() == unit.key.producerId() && known.epoch() <= epoch)) {
             return Optional.of("the old writer's coordinator had lost the list of its partitions");
         }
         if ((logsLostTails || !deletedFrom.isEmpty()) && !lists(known, unit)) {

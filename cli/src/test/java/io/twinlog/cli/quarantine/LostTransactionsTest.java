@@ -164,15 +164,15 @@ class LostTransactionsTest {
         assertThat(survey.lostTail(unit, next, false, Set.of("b-0"))).isPresent();
     }
 
-    /** A known issue. The coordinator lost the commit with its power, and has since timed the transaction out. */
+    /** The coordinator lost the commit with its power, and has since timed the transaction out. */
     @Test
-    void aTimeoutHidesThatTheCoordinatorLostACommit() {
+    void aTimeoutDoesNotHideThatTheCoordinatorLostACommit() {
         LostTransactions survey = new LostTransactions();
         survey.read(range("a", 100, data(10, 1), commit(11, 2)));
         var unit = survey.with(Set.of(LostRecord.COMMITTED)).get(0);
         var noted = new Producer("teller", PRODUCER, -1, 2, -1, false, Map.of("a-0", 1, "b-0", 1), null);
 
-        assertThat(survey.lostTail(unit, noted, true, Set.of())).isEmpty();
+        assertThat(survey.lostTail(unit, noted, true, Set.of())).isPresent();
     }
 
     @Test
